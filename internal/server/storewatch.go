@@ -24,7 +24,7 @@ func watchStore(ctx context.Context, n *node.Node, service *api.Service) {
 		status := n.Status()
 		settings := status.GetSettings()
 		isOverdue := func(s *tampv1.ShardStatus) bool {
-			return s.GetChain().GetUnsettledMs() > uint64(settings.GetShipEveryMs())+linkSlackMs
+			return s.GetChain().GetUnsettledMs() > settings.GetShipEveryMs()+linkSlackMs
 		}
 		if settings.GetStore().GetEndpoint() == "" || !lacks && !slices.ContainsFunc(status.GetShards(), isOverdue) {
 			continue

@@ -15,7 +15,8 @@ import (
 )
 
 // oldFile stores an sstable with the value "old" outside the root. It returns a function that gives a table's manifest of that.
-func (r *rig) oldFile(path string) (manifestOf func(table string) string) {
+func (r *rig) oldFile() (manifestOf func(table string) string) {
+	const path = "old/1.sst"
 	r.add(r.createTable("seed"), "k", "old")
 	original := r.liveFiles("seed")[0]
 	data := r.store.contents(original)[original]
@@ -60,7 +61,7 @@ func TestAnImportThatOnlyItsTablesShardHasLostCanBeRepeated(t *testing.T) {
 	for shard := range uint32(2) {
 		t.Run(fmt.Sprint("into shard ", shard), func(t *testing.T) {
 			r := start(t, local.Config{Nodes: 1, Shards: 2})
-			manifestOf := r.oldFile("old/1.sst")
+			manifestOf := r.oldFile()
 			r.restoreWithout(1, func() { must(t, r.importText(manifestOf(tableIn(1)))) })
 			r.createTables(8) // One takes the lost table's id.
 			must(t, r.importText(manifestOf(tableIn(shard))))
@@ -72,14 +73,14 @@ func TestAnImportThatOnlyItsTablesShardHasLostCanBeRepeated(t *testing.T) {
 
 func TestAPathStaysTakenThoughItsReservationIsLost(t *testing.T) {
 	r := start(t, local.Config{Nodes: 1, Shards: 2})
-	manifestOf := r.oldFile("old/1.sst")
+	manifestOf := r.oldFile()
 	r.restoreWithout(0, func() { must(t, r.importText(manifestOf(tableIn(1)))) })
 	r.wantError(r.importText(manifestOf(tableIn(0))), "already imported")
 }
 
 func TestAnObjectThatARestoreGivesToTwoTablesIsNeverUnneeded(t *testing.T) {
 	r := start(t, local.Config{Nodes: 1, Shards: 2})
-	manifestOf, wrong := r.oldFile("old/1.sst"), tableIn(1)
+	manifestOf, wrong := r.oldFile(), tableIn(1)
 	must(t, r.importText(manifestOf(wrong)))
 	r.restoreWithout(1, func() {
 		must(t, r.importText(manifestOf(wrong), "--undo"))
@@ -140,7 +141,7 @@ func TestAnImportDoesNotGoOnInARestoredCluster(t *testing.T) {
 
 func TestAnImportAddsNoFileThatItCheckedInTheOldStore(t *testing.T) {
 	r := start(t, oneNode)
-	manifest := r.oldFile("old/1.sst")("t")
+	manifest := r.oldFile()("t")
 	other := r.store.copy()
 	r.wantError(r.importWith(tableops.ImportOptions{Manifest: strings.NewReader(manifest)}, tableops.StepCheckStore, func() { r.tamp(other.move()...) }), "the store has moved")
 	other.put(r.store.contents("old/"))
@@ -150,7 +151,7 @@ func TestAnImportAddsNoFileThatItCheckedInTheOldStore(t *testing.T) {
 
 func TestASalvageWaitsForTheImportThatItsWritesFollowed(t *testing.T) {
 	r := start(t, oneNode)
-	manifest := r.oldFile("old/1.sst")("t")
+	manifest := r.oldFile()("t")
 	r.tamp("table", "create", "t", "--append-only")
 	r.loseTo(func() {
 		must(t, r.importText(manifest))
