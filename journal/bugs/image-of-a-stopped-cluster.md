@@ -31,3 +31,15 @@ So the choice is between this loss and asking an operator after every power cut 
 **Tests.** `TestAnImageOnAnotherDiskIsACopy`, `TestACopyThatKeepsNoTimesIsKnownByThat` and `TestAnOriginalRefusesToListFilesThatItsCopyHasDeleted`. `TestAnImageOfAStoppedClustersDisksDeletesNoneOfItsFiles` shows what is left.
 
 **Rejected.** The file system's id: XFS derives it from the device's number, which may change at a reboot. Refusing every listing beside a copy's stamp: a rehearsal would then stop the original's readers.
+
+## Never expiring an epoch's backup (tried, and undone)
+
+What an image drops is now in the backup from its start, until that expires. So expiry was changed to spare those backups.
+
+| | As it is | If they never expire |
+| --- | --- | --- |
+| A rehearsal drops a table, and then makes as many backups as are kept | Its file is deleted | It stays |
+| A real cluster has three power cuts, drops a table of six files, and does the same | None is left | All six stay, until an operator deletes three backups |
+
+The two are one run to the program. So every power cut, and every reboot of a lone node, would keep a copy of the data for good, with each row that was later erased or expired.
+That harms plain use, to guard against an admin's own drop, made with the real keys, a whole cycle of backups earlier. It was left out. `TestKnownBugWhatARehearsalDropsIsLostOnceItsEpochsBackupExpires` shows the loss.

@@ -48,6 +48,8 @@ The rows stay in the old store, where they were acknowledged, until someone empt
 | Try the note more often, or watch longer after a cold start | The store may answer the image and not the original, for any time. |
 | A note stops whoever has gone on in that store | Commits have been acknowledged by then. And the two are alike from there: a stale rehearsal that moved with `--old-store-gone` would stop its running original. |
 
+[Reading the store before serving](../the-first-look.md) ends neither case, and both tests still show them. In each, the store that is read has the reader's own head.
+
 ## Where the cluster does know (fixed)
 
 A review found that the original also swept such an upload when it had a sign of a twin, or of links that it would never see:

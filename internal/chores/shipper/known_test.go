@@ -1,6 +1,7 @@
 package shipper_test
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
+	"github.com/quarrystone/tamp/internal/proof/known"
 )
 
 func TestKnownBugNothingBreaksATieOfReplicasOnceTheChainIsGone(t *testing.T) {
@@ -21,9 +23,33 @@ func TestKnownBugNothingBreaksATieOfReplicasOnceTheChainIsGone(t *testing.T) {
 			maps.DeleteFunc(d, func(path string, _ []byte) bool { return strings.HasPrefix(path, "tamp/chain/") })
 		})
 		time.Sleep(aWhile)
-		if status := chainOf(c); !status.Late || !slices.Contains(c.Status(0).GetDiverged(), leader) {
-			t.Errorf("the shard says %v. If it ships again, the bug is gone", status)
+		if !slices.Contains(c.Status(0).GetDiverged(), leader) {
+			c.T.Error("the damaged member is not named")
 		}
 		c.WantFiles(kept, files...)
+		var wrong error
+		if chainOf(c).Late {
+			wrong = errors.New("nothing is saved to the store")
+		}
+		known.Bug(c.T, wrong)
+	})
+}
+
+// Nothing tells this orphan from the upload of TestAClusterThatFindsARollbackKeepsWhatAnImageAcknowledged.
+func TestKnownBugAnOrphanFromBeforeARollbackWaitsForAnOperator(t *testing.T) {
+	inCluster(t, onebox.Options{}, func(c onebox.Table) {
+		orphan := c.Upload(c.Do(c.BeginIngest()), 1)
+		earlier := c.Store.Copy()
+		c.Do(orphan.Release)
+		time.Sleep(aWhile)
+		c.WantFiles(deleted, orphan.Path)
+		c.Store.Mount(earlier)
+		c.Ingest(1) // An idle shard sweeps seldom.
+		time.Sleep(aWhile)
+		var wrong error
+		if len(c.Store.Paths(orphan.Path)) > 0 && c.Status(c.Shard).GetEarlierUploads() == 1 {
+			wrong = errors.New("a sweep has counted the orphan, and left it")
+		}
+		known.Bug(c.T, wrong)
 	})
 }

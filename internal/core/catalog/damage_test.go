@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/intact"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -117,7 +119,8 @@ func TestAProducerWithAFlippedBitIsNeverAnsweredFromOrSaved(t *testing.T) {
 	}
 }
 
-func TestAResultForOtherFilesThanItsJobsInputsIsInvalid(t *testing.T) {
+// grantWithAChangedPath returns the hashes of a job's inputs before and after the change, and a way to try its result.
+func grantWithAChangedPath() (sound, changed uint64, commits func(inputsHash uint64) bool) {
 	c, _ := withOneTable()
 	for range 2 {
 		o := applyOne(c, &wire.Command{Op: &wire.Command_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: "t"}}})
@@ -129,13 +132,29 @@ func TestAResultForOtherFilesThanItsJobsInputsIsInvalid(t *testing.T) {
 	o := c.Apply(&wire.Entry{Commands: []*wire.Command{{Op: &wire.Command_Grant{Grant: grant}}}})[0]
 	job := &tampv1.Job{Inputs: Unpack(o.PackedInputs, o.Root, TableID(o.TableId))}
 	output := &tampv1.File{Path: rules.Prefix(o.Root, TableID(o.TableId), o.Lease.Token) + "out", Bytes: 1, Rows: 2}
-	sound := job.InputsHash()
+	sound = job.InputsHash()
 	job.Inputs[0].Files[0].Path += "x"
-	for i, hash := range []uint64{job.InputsHash(), sound} {
+	return sound, job.InputsHash(), func(hash uint64) bool {
 		result := rules.ResultOf(&tampv1.CommitRequest{Token: o.Lease.Token, Runs: []*tampv1.Run{{Files: []*tampv1.File{output}}}, InputsHash: hash})
 		got := c.Apply(&wire.Entry{Commands: []*wire.Command{{Op: &wire.Command_Result{Result: result}}}})[0].GetVerdict()
-		if (got.GetKind() == tampv1.VerdictKind_VERDICT_KIND_COMMITTED) != (i == 1) {
-			t.Errorf("result %d got %v", i, got)
-		}
+		return got.GetKind() == tampv1.VerdictKind_VERDICT_KIND_COMMITTED
 	}
+}
+
+func TestAResultForOtherFilesThanItsJobsInputsIsInvalid(t *testing.T) {
+	sound, changed, commits := grantWithAChangedPath()
+	if commits(changed) {
+		t.Error("the result for other files committed")
+	}
+	if !commits(sound) {
+		t.Error("the sound result did not commit")
+	}
+}
+
+func TestKnownBugAWorkerThatGivesNoHashCommitsAMergeOfOtherFiles(t *testing.T) {
+	var wrong error
+	if _, _, commits := grantWithAChangedPath(); commits(0) {
+		wrong = errors.New("the result for other files committed")
+	}
+	known.Bug(t, wrong)
 }

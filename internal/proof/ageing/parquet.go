@@ -114,6 +114,7 @@ func (t *ParquetTable) Commit(ctx context.Context, sequence uint64, rows []Row, 
 }
 
 func (t *ParquetTable) upload(ctx context.Context, ingest *client.Ingest, rows []Row) ([]*tampv1.Run, error) {
+	_ = ingest.Location() // An upload asks for it, but a replacement by no rows has none.
 	samples := make([]sample, len(rows))
 	for i, r := range rows {
 		samples[i] = sample{r.Partition, int64(r.Series), r.Time * 1000, int64(r.User), 1 << r.Serial}

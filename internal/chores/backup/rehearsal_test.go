@@ -1,0 +1,29 @@
+package backup_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/proof/known"
+)
+
+// To the image there has only been a power cut, after which an admin drops a table. See journal/bugs/image-of-a-stopped-cluster.md.
+func TestKnownBugWhatARehearsalDropsIsLostOnceItsEpochsBackupExpires(t *testing.T) {
+	inWorld(t, func(t *testing.T, original world) {
+		file := original.Ingest(1)[0]
+		time.Sleep(time.Minute)
+		original.Stop()
+		rehearsal := original.in(original.Image().Start(t))
+		rehearsal.Drop()
+		time.Sleep(time.Minute)
+		rehearsal.wantBackup(rehearsal.epochs()[0], file)
+		rehearsal.backUp()
+		time.Sleep(aWhile)
+		var wrong error
+		if len(original.Store.Paths(file)) == 0 {
+			wrong = errors.New("the stopped original's file was deleted")
+		}
+		known.Bug(t, wrong)
+	})
+}

@@ -1,0 +1,13 @@
+# A worker that gives no hash can merge the wrong file (open)
+
+**Found by** a model that read the journal, and shown in a test of the catalog.
+
+**What it takes.** Faulty memory changes a path in a grant into that of another object with as many rows. The input has no digest, and no checksum that the worker compares. And the result has no `inputs_hash`, as from the first three releases' workers, or one of your own.
+The result then commits, with the other file's rows.
+
+**The attempt.** The catalog was made to refuse a result with no hash, unless all its inputs had digests. The two tests of ordinary merges that were then run both failed at their first commit.
+Their workers give neither, and nor does the one in the API's guide: both fields are optional, so this stops correct programs for good. Withholding the jobs instead stops the same ones.
+
+**Why there is no other fix.** Such a result says nothing of what the worker read, so it is the same message whether or not the bit flipped. A check before sending leaves the wire and the worker's own memory.
+
+**Test.** `TestKnownBugAWorkerThatGivesNoHashCommitsAMergeOfOtherFiles`.
