@@ -25,7 +25,7 @@ func TestKnownBugAShardWaitsAfterAPowerCutBesideADeadMember(t *testing.T) {
 
 func TestKnownBugAFailoverOverLongRoundTripsTakesOverThreeSeconds(t *testing.T) {
 	var wrong error
-	for seed := uint64(0); seed < 200 && wrong == nil; seed++ {
+	for seed := uint64(0); seed < 2000 && wrong == nil; seed++ {
 		w := farApart(t, seed, 3, 500*ms)
 		w.run(time.Second)
 		if leader := w.leader(); leader != nil {
