@@ -127,7 +127,11 @@ func (p *plan) known() []*summary {
 // refuseHigherLevel keeps an adopted state from finishing an upgrade, for which some member may not be ready.
 func (p *plan) refuseHigherLevel() error {
 	for _, s := range p.shards {
-		if level := p.summaries[s.shard].record.GetLevel(); p.Cluster != nil && level > max(s.record.GetLevel(), wire.BaseLevel) {
+		allowed := max(s.record.GetLevel(), wire.BaseLevel)
+		if s.recovery.GetRestoring() {
+			allowed = max(allowed, p.MembersKnow)
+		}
+		if level := p.summaries[s.shard].record.GetLevel(); p.Cluster != nil && level > allowed {
 			return refusef(`the store's history is at level %d, and this cluster at level %d: upgrade every member, run "tamp upgrade finish", and repeat this`, level, s.record.GetLevel())
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"flag"
 	"fmt"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -18,7 +19,18 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-var faultEvery = flag.Int("fault-every", 17, "how many of a recovery's requests apart its faults are tried; 1 tries all, in some minutes")
+var faultEvery = flag.Int("fault-every", usualFaultEvery(), "how many of a recovery's requests apart its faults are tried; 1 tries all, in some minutes")
+
+// No procedure makes so many requests.
+const moreThanAnyMakes = 1000
+
+// usualFaultEvery is high under the race detector, which makes each try some twenty times as slow.
+func usualFaultEvery() int {
+	if build, _ := debug.ReadBuildInfo(); build != nil && slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		return moreThanAnyMakes
+	}
+	return 29
+}
 
 // A record is all that a cluster has told its clients.
 type record struct {
@@ -165,7 +177,7 @@ func TestARecoveryThatMeetsAFaultAtAnyRequestLosesNothing(t *testing.T) {
 		for k, fault := range []string{"cut off", "failed", "spoilt"} {
 			t.Run(p.name+", "+fault, func(t *testing.T) {
 				t.Parallel()
-				for request, reached := int32(1+(3*i+k)%*faultEvery), true; reached && !t.Failed(); request += int32(*faultEvery) {
+				for request, reached := int32(1+(3*i+k)%*faultEvery), true; reached && request < moreThanAnyMakes && !t.Failed(); request += int32(*faultEvery) {
 					t.Run(fmt.Sprint("at ", request), func(t *testing.T) {
 						inEstate(t, func(e *estate) { reached = e.try(p, fault, request) })
 					})

@@ -12,6 +12,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/takeover"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -59,7 +60,14 @@ func (s *Service) Takeover(ctx context.Context, req *tampv1.TakeoverRequest) (*t
 	for waited := time.Now(); s.knowsIfCopy(ctx) != nil && time.Since(waited) < copiesPatience && ctx.Err() == nil; {
 		chores.Machine{}.Sleep(ctx, pingInterval)
 	}
-	report, err := s.Operator().Takeover(ctx, req)
+	operator := s.Operator()
+	operator.MembersKnow = wire.Level
+	for _, member := range s.Statuses(ctx) {
+		if member != nil {
+			operator.MembersKnow = min(operator.MembersKnow, member.GetKnownLevel())
+		}
+	}
+	report, err := operator.Takeover(ctx, req)
 	if err == nil && req.GetAcceptDataLoss() && len(report.GetShards()) > 0 {
 		s.log.Warn("an operator has made this cluster take over the store's history", "shards", len(report.GetShards()))
 	}
