@@ -48,7 +48,7 @@ func (s *Server) plan(r *request) error {
 	defer cancel()
 	tasks := &taskWriter{r: r, shape: shape, text: fmt.Appendf(nil, `{"status":"completed","plan-id":"%s","file-scan-tasks":[`, rand.Text())}
 	if body.Filter != nil {
-		tasks.residual = `,"residual-filter":` + string(metadata.JSON(body.Filter))
+		tasks.residual = `,"residual-filter":` + string(metadata.JSON(metadata.Residual(body.Filter)))
 	}
 	if err := s.planSnapshot(ctx, r.caller, scan, tasks.add); err != nil {
 		return err
