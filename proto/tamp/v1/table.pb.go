@@ -371,7 +371,7 @@ type Table struct {
 	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The policy has its defaults filled in.
 	Spec *TableSpec `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
-	// Rises by one with each transaction that changes the table's files.
+	// Rises by one with each transaction that changes the table's files, and by far more after a restore, an override or a takeover.
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	Files   uint64 `protobuf:"varint,4,opt,name=files,proto3" json:"files,omitempty"`
 	Runs    uint64 `protobuf:"varint,5,opt,name=runs,proto3" json:"runs,omitempty"`
@@ -411,7 +411,7 @@ type Table struct {
 	DownsamplingLeft *DownsamplingLeft `protobuf:"bytes,400,opt,name=downsampling_left,json=downsamplingLeft,proto3" json:"downsampling_left,omitempty"`
 	// A manifest names its files, so its deleting stays paused, and it takes no more writes.
 	Exported bool `protobuf:"varint,16,opt,name=exported,proto3" json:"exported,omitempty"`
-	// Ids and versions may be given again after a restore or an override, which changes this.
+	// Ids may be given again after a restore or an override, which changes this.
 	Incarnation uint32 `protobuf:"fixed32,60,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Runs whose window cannot be a time in Unix seconds. Retention is refused while there are any.
 	UntimedRuns uint64 `protobuf:"varint,70,opt,name=untimed_runs,json=untimedRuns,proto3" json:"untimed_runs,omitempty"`
