@@ -52,3 +52,17 @@ func TestKnownBugADeletedRowsValueStaysInAnotherFilesDictionary(t *testing.T) {
 	}
 	known.Bug(t, wrong)
 }
+
+func TestADeletionByKeyClearsUnusedCategoriesToo(t *testing.T) {
+	t.Parallel()
+	data, err := os.ReadFile("testdata/unused-category.parquet")
+	if err != nil {
+		t.Fatal(err)
+	}
+	tb := newTable("k")
+	tb.mustIngest(t, data)
+	tb.deleteRows(t, "", "2", "2")
+	if result, err := tb.tryMerge(tb.runs); err != nil || result.Unchanged || bytes.Contains(tb.merge(t, 1)[0], []byte("bob@")) {
+		t.Errorf("the value is still in the file, and the merge gave %v", err)
+	}
+}
