@@ -142,6 +142,12 @@ func (t *importing) find(ctx context.Context, conn *connection) error {
 	// A new table has revision 0, and an import raises that once, when it pauses the merging.
 	t.altered = table.GetRevision() > 1 || table.GetRevision() == 1 && !table.GetMergingPaused()
 	t.spec, t.declared = table.GetSpec(), table.GetSpec()
+	// It raises it again if it gives the length of windows. A restored table looks alike, but has runs that were not imported.
+	if table.GetRevision() == 2 && table.GetMergingPaused() && table.GetUnretainedWindowSeconds() != 0 {
+		var imported uint64
+		imported, err = t.importedRuns(ctx, conn)
+		t.altered = imported < table.GetRuns()
+	}
 	return err
 }
 
@@ -247,7 +253,7 @@ func (t *importing) retain(ctx context.Context, conn *connection) error {
 			return err
 		}
 	}
-	if t.WindowSeconds != 0 && table.GetRetention() == nil {
+	if t.WindowSeconds != 0 && table.GetRetention() == nil && t.WindowSeconds != table.GetUnretainedWindowSeconds() {
 		request.Retention = &tampv1.Retention{WindowSeconds: t.WindowSeconds}
 		_, err = conn.AlterTable(ctx, request)
 	}
