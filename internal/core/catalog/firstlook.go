@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"github.com/quarrystone/tamp/internal/core/cluster"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -53,10 +54,12 @@ func AwaitFirstLook() *wire.Outcome {
 	return wire.Throttle(phaseRetryMs, `after a cold start, the shard must first read its store, to be sure that its disks are not old copies: if this lasts, see "tamp status"`)
 }
 
-// IsAboutTables reports whether a command names a table.
-func IsAboutTables(cmd *wire.Command) bool {
-	k := kindOf(cmd)
-	return k.table != nil || k.tableID != nil
+// NeedsFirstLook reports whether a command names a table or changes settings. Recoveries and the store's own settings
+// need none, since they are the way out if the store is gone.
+func NeedsFirstLook(cmd *wire.Command) bool {
+	k, settings := kindOf(cmd), cmd.GetConfigure().GetSettings()
+	return k.table != nil || k.tableID != nil ||
+		cluster.ChangesSettings(settings) && settings.GetStore() == nil && settings.GetStoreMove() == nil && settings.GetStoreFence() == 0
 }
 
 // WithoutDisowning replaces a verdict that a shard which has lost its store cannot give. Its rival may have issued the token, and committed it.

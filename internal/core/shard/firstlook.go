@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
-	"github.com/quarrystone/tamp/internal/core/cluster"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -18,15 +17,13 @@ func (s *Shard) mayBeStale() bool {
 	return s.catalog.AwaitsLook() || !s.catalog.KnowsLife(s.replica.Generation()) && s.catalog.BeginsEpoch(s.replica.Generations())
 }
 
-// awaitsFirstLook reports whether a request must. Recoveries and the store's settings need not, since they are the way out if it is gone.
+// awaitsFirstLook reports whether a request must.
 func (l *leader) awaitsFirstLook(r *request) bool {
 	if len(l.early) == 0 && !l.mayBeStale() {
 		return false
 	}
 	_, hasToken := r.Token()
-	settings := r.Command.GetConfigure().GetSettings()
-	return hasToken || catalog.IsAboutTables(r.Command) ||
-		cluster.ChangesSettings(settings) && settings.GetStore() == nil && settings.GetStoreMove() == nil && settings.GetStoreFence() == 0
+	return hasToken || catalog.NeedsFirstLook(r.Command)
 }
 
 // tickFirstLook makes that wait an outage like any other, in which no lease runs out and no verdict is forgotten.
