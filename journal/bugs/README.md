@@ -431,3 +431,131 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 - [geopandas could not read a merge of files whose geometries were all missing](merge-of-null-geometries-was-unreadable.md)
 - [polars hung on a stream of a snapshot](python-polars-hangs-on-a-stream.md)
 - [What the last independent checks found, and what is left untraced](the-last-checks.md)
+- [A cancel dropped a table whose restore had ended](a-cancel-dropped-a-restored-table.md)
+- [A child's death left no trace](a-childs-death-left-no-trace.md)
+- [A deletion by key left its value in a dictionary](a-deletion-by-key-left-a-category.md)
+- [A deletion's time of erasure ignored an earlier load](a-deletion-ignored-an-earlier-load.md)
+- [A deletion waited for a quarantined run that shared no key with it](a-deletion-waited-for-an-unrelated-quarantine.md)
+- [A flaky store got sound files quarantined](a-flaky-store-quarantined-sound-files.md)
+- [A format that needs its options never deleted rows](a-format-with-options-never-deleted-rows.md)
+- [A full store did not start after a power cut](a-full-store-did-not-start.md)
+- [After a cold start, a job's result waited for another's ingest](a-jobs-result-waited-for-an-ingest.md)
+- [A late `drop_columns` erased a successor's column](a-late-drop-of-columns-reached-a-successor.md)
+- [A listing told a producer's sequence that was still in doubt](a-listing-told-a-sequence-in-doubt.md)
+- [A cluster that had lost its store called a committed write late](a-lost-cluster-disowned-a-commit.md)
+- [A member that could not reach the store kept leading](a-member-without-the-store-kept-leading.md)
+- [A quarantined run hid the warning of failing jobs](a-quarantine-hid-failing-jobs.md)
+- [A range that started inside an undeclared week lost rows (partly open)](a-range-inside-an-undeclared-week.md)
+- [A recovery left the shards' ledgers of imported paths at odds](a-recovery-left-the-ledgers-at-odds.md)
+- [A refused export marked its other tables](a-refused-export-marked-other-tables.md)
+- [A removal that was taken back was called done](a-removal-that-was-taken-back-was-done.md)
+- [A repair took a copy of another type](a-repair-took-a-copy-of-another-type.md)
+- [A replay after a dropped column was told to take a new sequence](a-replay-after-a-dropped-column-doubled-rows.md)
+- [A restore misses a deletion of level 3](a-restore-misses-a-deletion-of-level-3.md)
+- [A restore ran on the default settings](a-restore-ran-on-default-settings.md)
+- [A restore went on from a bad reading](a-restore-went-on-from-a-bad-reading.md)
+- [A restored table lost the length of its windows](a-restored-table-lost-its-window-length.md)
+- [A salvage ignored the removals of rows around its writes](a-salvage-ignored-removals-of-rows.md)
+- [A salvage ignores a drop that found no files](a-salvage-ignores-a-drop-that-found-no-files.md)
+- [A salvage shut out a lost import](a-salvage-shut-out-a-lost-import.md)
+- [A second import left retention off](a-second-import-left-retention-off.md)
+- [A filtered follower took the changes for the whole table](a-sign-of-life-passed-for-a-listings-head.md)
+- [A committed append was reported as failed](a-status-passed-for-a-refusal.md)
+- [A store's outage filled a small node](a-stores-outage-filled-a-small-node.md)
+- [A table's restore hid damage](a-table-restore-hid-damage.md)
+- [A version recurred with other contents after a recovery](a-version-recurred-after-a-recovery.md)
+- [The end of a warning was cut at its comma](a-warnings-end-was-cut-at-its-comma.md)
+- [A verdict was forgotten before its writer could hear it](a-withheld-verdict-was-forgotten.md)
+- [A worker that gives no hash can merge the wrong file (open)](a-worker-that-gives-no-hash.md)
+- [A write in flight escaped the check of publishing](a-write-in-flight-escaped-publishing.md)
+- [Two advised commands were refused](advised-commands-were-refused.md)
+- [An append-only file's oldest row won in a newest-wins table](an-append-only-files-oldest-row-won.md)
+- [An erased value stayed in the dictionaries of stored files](an-erased-value-stayed-in-stored-dictionaries.md)
+- [An import brought back a dropped column](an-import-brought-back-a-dropped-column.md)
+- [An import hid a new file's column that had a dropped name](an-import-hid-a-new-files-column.md)
+- [An import hid newer rows of a joined window](an-import-hid-rows-of-a-joined-window.md)
+- [An import overwrote folded sums](an-import-overwrote-folded-sums.md)
+- [An import went on in a restored cluster, or in another store](an-import-went-on-in-a-restored-cluster.md)
+- [An importer deleted the files of a later clone](an-importer-deleted-a-later-clones-files.md)
+- [An outage of the store was told as ended](an-outage-was-told-as-ended.md)
+- [An override raced a member that was still starting](an-override-raced-a-starting-member.md)
+- [An unchecked import left wider types undeclared](an-unchecked-import-left-types-undeclared.md)
+- [append changed more kinds of values](append-changed-more-kinds-of-values.md)
+- [Backups took parts from after a restore](backups-across-a-restore.md)
+- [A column that its writer had dropped and added again showed its old values](column-added-again-under-a-new-id.md)
+- [One deeply nested request took gigabytes](deeply-nested-requests.md)
+- [A dict of polars Series was refused](dict-of-polars-series-was-refused.md)
+- [Downsampling folded rows that were younger than its age](downsampling-by-an-earlier-age.md)
+- [Earlier programs undid dropped columns and deletions](earlier-programs-undid-drops-and-deletions.md)
+- [An early release's import could offer another cluster's files for deletion](early-imports-had-no-borrowed-mark.md)
+- [Ending one clone emptied another](ending-one-clone-emptied-another.md)
+- [Erasure and restores ignored where a table came from](erasure-ignored-where-a-table-came-from.md)
+- [A filter failed on a column that had been half floats](filter-on-a-widened-half-float.md)
+- [A fold summed finite doubles to infinity](fold-of-huge-doubles.md)
+- [A fold of large nested columns failed, and a sound file was quarantined](fold-of-several-files.md)
+- [Followers kept a dropped column, missed a file or skipped a version](followers-slept-through-changes-of-columns.md)
+- [Garbage waited for a link that never came](garbage-waited-for-a-link-that-never-came.md)
+- [Giving up commits ended a clone's hold](giving-up-commits-ended-a-clones-hold.md)
+- [Giving up forgot sound writes that it never named](giving-up-forgot-sound-writes.md)
+- [iceberg-go 0.7 skipped half-null row groups, and the refusal said how to get round it](half-null-row-groups.md)
+- [Held files waited minutes after the mend](held-files-waited-minutes-after-the-mend.md)
+- [Over HTTP, waiting polls held up commits](http-polls-held-up-commits.md)
+- [Appends of long texts passed the catalog's memory](iceberg-appends-passed-their-memory.md)
+- [A longer `--iceberg-keep` lost a load's manifests](iceberg-longer-keep-lost-manifests.md)
+- [A plan echoed a null that pyiceberg cannot read](iceberg-plan-echoed-a-null.md)
+- [A planned count ignored its filter](iceberg-planned-count-ignored-its-filter.md)
+- [Engines filtered a required field of a null struct wrongly](iceberg-required-field-of-a-null-struct.md)
+- [A scoped credential listed a backup through a plan](iceberg-scoped-credential-planned-a-backup.md)
+- [Two creations at once both added their rows](iceberg-two-creations-both-added-rows.md)
+- [Two upserts that match no row insert twice (open)](iceberg-upserts-insert-twice.md)
+- [isin took a frame's labels](isin-took-a-frames-labels.md)
+- [Three ways in which a job waited beside idle workers](jobs-that-waited-for-a-worker-who-never-came.md)
+- [A deletion took rows that its author had not named](literals-that-meant-other-rows.md)
+- [MinIO's restart hides abandoned uploads (open)](minio-restart-hides-abandoned-uploads.md)
+- [Moves forgot files that were in no table](moves-forgot-files-in-no-table.md)
+- [New keys were not read when the embedded store refused the old](new-store-keys-were-not-read.md)
+- [A NumPy time in steps deleted other rows](numpy-time-in-steps-deleted-other-rows.md)
+- [Old disks answered before they had looked at the store](old-disks-answered-before-they-looked.md)
+- [One command cost as much as a whole table](one-command-cost-a-whole-table.md)
+- [One huge run set the size of every slab](one-huge-run-sized-every-slab.md)
+- [One piece that rotted spoiled every backup](one-piece-spoiled-every-backup.md)
+- [Only the end of a certificate's leaf was checked](only-a-leafs-end-was-checked.md)
+- [Other rows passed for a duplicate (partly open)](other-rows-passed-for-a-duplicate.md)
+- [Past times at the ends of the log](past-times-at-the-ends-of-the-log.md)
+- [A published table takes the last release's writer](published-table-takes-the-last-releases-writer.md)
+- [One put, name or path made a published table unreadable](published-tables-that-engines-could-not-read.md)
+- [An append of over 2 GiB of text was refused in either type](python-append-of-over-2-gib.md)
+- [An append put every cell's categories in each file](python-categories-of-other-cells.md)
+- [A union that failed leaked its pins](python-failed-union-leaked-pins.md)
+- [One lost shard, or many files, failed a whole flush](python-flush-failed-whole.md)
+- [A flush of a generator stored its last part's values everywhere](python-flush-of-refilled-frames.md)
+- [Python filtered INT96 times after cutting them, and a correction stored the cut ones](python-int96-nanoseconds.md)
+- [A long filter looked like an outage](python-long-filter-looked-like-an-outage.md)
+- [A struct's new field broke the lists of nulls beside it](python-nested-nulls-miscast.md)
+- [Python's min_key returned null keys](python-null-keys-in-a-range.md)
+- [A refused write still added and widened columns](python-refused-write-changes-the-schema.md)
+- [Python refused the rows that it had just read](python-rows-not-written-back.md)
+- [Python stored and returned other rows' matrices](python-sliced-matrices.md)
+- [An append stored what another library's export had changed](python-values-changed-by-their-export.md)
+- [Recoveries ignored an unfinished move or restore](recoveries-ignored-unfinished-work.md)
+- [`remove-file` missed the inputs that a rollback had brought back](remove-file-missed-inputs-that-a-rollback-brought-back.md)
+- [Removing earlier uploads broke an engine's load](removing-uploads-broke-an-engines-load.md)
+- [Removing uploads was not in the log of changes](removing-uploads-was-not-logged.md)
+- [Replicas that could not be rebuilt](replicas-that-could-not-be-rebuilt.md)
+- [Turning retention off forgets the length of windows](retention-off-forgets-the-window-length.md)
+- [After a cold start, shards saved nothing for up to a minute](shards-waited-for-shard-zero.md)
+- [Slow readers and waiting calls took what others needed](slow-readers-and-waiting-calls.md)
+- [Checks that give way to the others timed out on a loaded machine](starved-checks-timed-out.md)
+- [A takeover kept the loser's settings, and raised the level](takeovers-settings-and-level.md)
+- [The first release's export was refused](the-first-releases-export-was-refused.md)
+- [The last copy of rows was deleted when a backup expired](the-last-copy-was-deleted-when-a-backup-expired.md)
+- [The root's secret passed for a reader's](the-roots-secret-passed-for-a-reader.md)
+- [Some throttling was not waited out](throttling-known-by-exact-words.md)
+- [Tight, slow and damaged disks stopped more than they had to](tight-slow-and-damaged-disks.md)
+- [Two imports at once by an early release could double or hide rows](two-imports-by-an-early-release.md)
+- [Two clean restarts destroyed the catalog](two-restarts-destroyed-the-catalog.md)
+- [A UUID key missed its text in bytes](uuid-key-missed-its-text-in-bytes.md)
+- [Writers took text that was not UTF-8, and decimals of too many digits](values-outside-their-type.md)
+- [Members waited for good on a replica that differed](waiting-on-a-replica-that-differs.md)
+- [Wide files' footers pass a worker's memory](wide-footers-pass-a-workers-memory.md)
+- [A zoned INT96 column refused times in its own zone](zoned-int96-refused-its-own-zone.md)
