@@ -25,7 +25,7 @@ A shard in which the rival has saved nothing would pass its own look. So it also
 ## What went wrong
 
 The first build throttled commands. The simulator's checker called that a breach of promise 8 in most seeds with a power cut, and its operator gave up on the refusal. The checker was right: to a worker this is an outage.
-Commands now wait in the leader, and the shard's clock stands still. The checker and the fixed seeds are unchanged.
+Commands now wait in the leader, and the shard's clock stands still. The checker and the fixed seeds are unchanged. The simulator tells it of one more outage: a shard that awaits its look while the store is down, cut off or has lost objects. One fresh seed in 400 needed that.
 
 The second build had each replica wait for its own look. A tester, also a model, showed that one member with wrong keys for the store then stopped the shards that it led.
 The same tester had old disks serve beside an *empty* store, which shows no rival, and take settings before the look. Those now wait.

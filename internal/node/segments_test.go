@@ -341,11 +341,16 @@ func TestReplicasThatBootWithoutTheirSegmentsKeepTheirVotes(t *testing.T) {
 }
 
 func TestANodeOutlastsADiskThatHasNoRoomForItsCatalog(t *testing.T) {
-	var full atomic.Bool
+	var full, showsIt atomic.Bool
 	var refused atomic.Int64
 	c := pagingCluster(t, 1, func(n *testNode) {
-		// As with a quota, the disk's size does not show it. Otherwise the node would rightly refuse the imports.
-		n.cfg.diskSpace = func() (size, free uint64) { return 1 << 40, 1 << 39 }
+		// As with a quota, the disk's size does not show it at first. Otherwise the node would rightly refuse the imports.
+		n.cfg.diskSpace = func() (size, free uint64) {
+			if showsIt.Load() {
+				return 1 << 40, 0
+			}
+			return 1 << 40, 1 << 39
+		}
 		n.cfg.fs = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if full.Load() && op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, segstore.Suffix) {
 				refused.Add(1)
@@ -362,8 +367,13 @@ func TestANodeOutlastsADiskThatHasNoRoomForItsCatalog(t *testing.T) {
 	c.importFiles(n, 10)
 	c.eventually("a write is refused", func() bool { return refused.Load() > 0 && n.Unfit() == "its disk is full" })
 	c.importFiles(n, 11)
+	short := func() bool { return strings.Contains(n.Status().GetShards()[0].GetThrottled(), "short of disk") }
+	showsIt.Store(true)
+	c.eventually("the shortage shows", short)
 	c.checkFiles(n, 12)
 	full.Store(false)
+	showsIt.Store(false)
+	c.eventually("the shortage ends", func() bool { return !short() })
 	c.writeUntilSnapshots(n, 2)
 	c.crash(n)
 	c.start(n)

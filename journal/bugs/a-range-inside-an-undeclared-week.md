@@ -13,3 +13,6 @@
 **Cost.** Such a listing reads 16 days of cells before its start, not 8. A table of short windows that is written only at a longer, regular step is refused a start between two of them.
 
 **Test.** `TestARangeThatStartsInsideAWindowIsRefused`. `TestKnownBugARangeMayStartInsideAWindowWhoseLengthNothingShows` is what is left: a first window, or months.
+
+**What the fix broke at first.** In a table that joins its windows, the starts of joined ones passed for the table's own step, so sound ranges were refused. The simulator's `TestAgeing` and `TestDownsampling` showed it.
+A step that the table joins to is now no evidence: `TestTheStartsOfJoinedWindowsShowNoLength`.

@@ -29,7 +29,7 @@ func usualFaultEvery() int {
 	if build, _ := debug.ReadBuildInfo(); build != nil && slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		return moreThanAnyMakes
 	}
-	return 29
+	return 17
 }
 
 // A record is all that a cluster has told its clients.

@@ -124,7 +124,7 @@ func (im *Image) stepBefore(time int64, cells *tampv1.Cells) (before, length int
 		}
 	}
 	switch {
-	case onGrid, length == 0:
+	case onGrid, length == 0, im.joinsToAtMost(length):
 		return before, 0
 	case steps >= 2:
 		return before, length

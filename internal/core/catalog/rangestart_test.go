@@ -73,3 +73,17 @@ func TestKnownBugARangeMayStartInsideAWindowWhoseLengthNothingShows(t *testing.T
 	}
 	known.Bug(t, wrong)
 }
+
+func TestTheStartsOfJoinedWindowsShowNoLength(t *testing.T) {
+	const midnight, joined = 1_799_366_400, 4 * hourSeconds
+	c := New(0, 1, nil)
+	applyLines(t, c, `create_table {spec {name: "t" format: "f"}}`, "take_block {count: 3}",
+		fmt.Sprintf(`alter_table {table: "t" joining {steps {seconds: %d} keys_decide_windows: true}}`, joined))
+	for i := range 3 {
+		applyLines(t, c, fmt.Sprintf(`commit {#%d@0 runs {window: %d file(%[1]d, a, 1, a, z)}}`, 2+i, midnight+i*joined))
+	}
+	hour := &tampv1.ListFilesRequest{MinWindow: new(int64(midnight + 2*joined + hourSeconds))}
+	if err := c.Table("t").ImageFor(hour).CheckRangeStart(hour); err != nil {
+		t.Error(err)
+	}
+}

@@ -14,6 +14,10 @@ import (
 
 func everyRequest(*http.Request) bool { return true }
 
+func linksAndClaims(req *http.Request) bool {
+	return req.Method == http.MethodPut && strings.Contains(req.URL.Path, "/chain/")
+}
+
 // awaitFirstLooksRefusal fails if a table is described meanwhile.
 func (r *rig) awaitFirstLooksRefusal(table string) {
 	node := servertest.Dial(r.t, r.addresses[0])
@@ -62,9 +66,7 @@ func TestNoListingTellsASequenceThatIsInDoubt(t *testing.T) {
 	r := start(t, oneNode)
 	r.createTable("t")
 	r.awaitShipped()
-	r.store.watch(func(req *http.Request) bool {
-		return req.Method == http.MethodPut && strings.Contains(req.URL.Path, "/chain/")
-	})
+	r.store.watch(linksAndClaims)
 	r.write("t", 1, 1)
 	r.boot(r.takeDisks())
 	r.wantRows("t", 1)
@@ -85,8 +87,13 @@ func TestKnownBugOldDisksTellTheirOldSettingsWhileTheStoreIsSilent(t *testing.T)
 	r.returnTo(old)
 	r.awaitFirstLooksRefusal("t")
 	var wrong error
-	if status, err := servertest.Dial(t, r.addresses[0]).Status(r.ctx, &tampv1.StatusRequest{CurrentSettings: true}); err == nil && status.GetSettings().GetBackupsKept() != 77 {
-		wrong = fmt.Errorf("the current settings are %v", status.GetSettings())
-	}
+	node := servertest.Dial(t, r.addresses[0])
+	r.await("the settings, or their refusal", func() bool {
+		status, err := node.Status(r.ctx, &tampv1.StatusRequest{CurrentSettings: true})
+		if err == nil && status.GetSettings().GetBackupsKept() != 77 {
+			wrong = fmt.Errorf("the current settings are %v", status.GetSettings())
+		}
+		return err == nil || strings.Contains(err.Error(), "must first read its store")
+	})
 	known.Bug(t, wrong)
 }

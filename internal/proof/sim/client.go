@@ -289,6 +289,7 @@ func commandTo(caller *process, s *server, shard *uint32, cmd *wire.Command, don
 	if s == nil {
 		return
 	}
+	s.noteDrop(cmd)
 	s.after(s.latency(), func() {
 		call, refusal := door.Route(1, cmd, s.plan.genesis.GetShards())
 		if refusal != nil {

@@ -28,7 +28,7 @@ type group struct {
 	// warnedAt is when it last had cause to spare its uploads: a rival, a rollback of its links, or a move with no seal.
 	warnedAt time.Duration
 	// outageSince is when it lost its working majority, or 0 while it has one.
-	outageSince time.Duration
+	outageSince, lastOutageAt time.Duration
 	// slowSince is the same for a majority with quick disks.
 	slowSince time.Duration
 	// closedAt is when a leader last took no writes for the phase of its chain, and closedSince when that began, or 0.

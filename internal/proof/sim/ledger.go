@@ -41,7 +41,9 @@ type ledger struct {
 	takenBack map[uint64]bool
 	// givenUp holds the tables whose rows an operator has asked to remove.
 	givenUp map[uint64]bool
-	rewinds []rewind
+	// droppedFrom holds the names of the tables for which any drop, or retention, was sent.
+	droppedFrom []string
+	rewinds     []rewind
 	// uploadsGivenUp says that an operator has asked to remove the uploads of earlier epochs.
 	uploadsGivenUp bool
 

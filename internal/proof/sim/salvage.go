@@ -10,7 +10,9 @@ import (
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/chores/salvage"
+	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 )
@@ -51,7 +53,7 @@ func (w *world) salvage(giveUp bool) *task {
 			report, err := a.salvager().Salvage(ctx, req)
 			w.logf("history %d hears %v", w.id, report)
 			for _, table := range report.GetTables() {
-				if w.reached["ingests salvaged"] += int(table.GetCommitted()); stopsAtDrop.MatchString(table.GetObstacle()) {
+				if w.reached["ingests salvaged"] += int(table.GetCommitted()); stopsAtDrop.MatchString(table.GetObstacle()) && slices.Contains(w.droppedFrom, table.GetTable()) {
 					stoppedAtDrops = append(stoppedAtDrops, table.GetTable())
 				}
 			}
@@ -69,6 +71,12 @@ func (w *world) salvage(giveUp bool) *task {
 }
 
 var stopsAtDrop = regexp.MustCompile(`drop.*--undo-deletions`)
+
+func (w *world) noteDrop(cmd *wire.Command) {
+	if alter := cmd.GetAlterTable(); alter.GetDrop() != nil || alter.GetRetention() != nil || cmd.GetDropTable() != nil {
+		w.droppedFrom = append(w.droppedFrom, catalog.TableNameOf(cmd))
+	}
+}
 
 // awaitSalvage has the operator salvage until status shows nothing left.
 func (w *world) awaitSalvage() {

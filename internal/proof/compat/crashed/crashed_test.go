@@ -269,6 +269,7 @@ func TestAnUpgradeOutlastsCrashesAndAStoreThatIsDown(t *testing.T) {
 		must(t, r.nodes[i%3].Restart(r.ctx))
 	}
 	r.awaitWarning("until the earlier release's records there have been read")
+	r.awaitWarning("no table is served until the store has been read")
 	if _, err := r.run("", "table", "create", "early", "--timeout", "1s"); err == nil {
 		t.Error("folders that may be old copies made a table before they had read the store")
 	}
