@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"regexp"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -16,6 +17,11 @@ var madeUp = regexp.MustCompile(`^(stream terminated by RST_STREAM|server closed
 
 // isOfProxy reports whether no node gave a status, which then says nothing of the call.
 func isOfProxy(err error) bool { return madeUp.MatchString(status.Convert(err).Message()) }
+
+// isExplanation reports whether a node has itself said why it cannot end a call now.
+func isExplanation(err error) bool {
+	return status.Code(err) == codes.Unavailable && !isOfProxy(err) && !strings.HasPrefix(status.Convert(err).Message(), "connection error")
+}
 
 // transient reports whether another node, or a later try, may do better.
 func transient(err error) bool {

@@ -79,6 +79,7 @@ func (c *Client) retryListing(ctx context.Context, call try) error {
 
 func (c *Client) tryNodes(ctx context.Context, call try, hasty bool) error {
 	var trouble error
+	explained := false // A node has said what the trouble is, which tells more than that another is down.
 	patience, silences := silenceLimit, 0
 	n := c.inUseOr(c.preferred.Load())
 	for failures := 0; c.ctx.Err() == nil; {
@@ -106,7 +107,7 @@ func (c *Client) tryNodes(ctx context.Context, call try, hasty bool) error {
 			c.preferred.Store(n)
 			return nil
 		case refusal.GetCode() == tampv1.RefusalCode_REFUSAL_CODE_THROTTLED:
-			trouble = refusedError(refusal)
+			trouble, explained = refusedError(refusal), true
 			sleep(ctx, throttleWait(refusal))
 		case refusal != nil && !stranger:
 			return refusedError(refusal)
@@ -120,7 +121,9 @@ func (c *Client) tryNodes(ctx context.Context, call try, hasty bool) error {
 					patience = min(2*patience, maxSilenceLimit)
 				}
 			}
-			trouble = n.trouble(err)
+			if says := stranger || isExplanation(err); says || !explained {
+				trouble, explained = n.trouble(err), says
+			}
 			failures++
 			n = c.after(n)
 			c.restAfterRound(ctx, failures)

@@ -16,3 +16,4 @@
 
 **What the fix broke at first.** In a table that joins its windows, the starts of joined ones passed for the table's own step, so sound ranges were refused. The simulator's `TestAgeing` and `TestDownsampling` showed it.
 A step that the table joins to is now no evidence: `TestTheStartsOfJoinedWindowsShowNoLength`.
+Two of 150 fresh seeds of each test still fail, on sparse hours that are taken for windows of five or nine. That refusal is open, and is kept because the wrong answer was worse: `TestKnownBugEvenlySpacedHoursPassForLongerWindows`.

@@ -87,3 +87,14 @@ func TestTheStartsOfJoinedWindowsShowNoLength(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestKnownBugEvenlySpacedHoursPassForLongerWindows(t *testing.T) {
+	const midnight = 1_799_366_400
+	c := New(0, 1, nil)
+	applyLines(t, c, `create_table {spec {name: "t" format: "f"}}`, "take_block {count: 3}")
+	for i := range 3 {
+		applyLines(t, c, fmt.Sprintf(`commit {#%d@0 runs {window: %d file(%[1]d, a, 1, a, z)}}`, 2+i, midnight+i*5*hourSeconds))
+	}
+	hour := &tampv1.ListFilesRequest{MinWindow: new(int64(midnight + hourSeconds))}
+	known.Bug(t, c.Table("t").ImageFor(hour).CheckRangeStart(hour))
+}
