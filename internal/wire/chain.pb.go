@@ -58,7 +58,11 @@ type Chain struct {
 	// Why a migration waits for an operator. A change of stage ends that.
 	HeldUp string `protobuf:"bytes,30,opt,name=held_up,json=heldUp,proto3" json:"held_up,omitempty"`
 	// From level 4: the shard time at which the inherited link was last settled, so that withheld verdicts could be heard.
-	DoubtEndedMs  int64 `protobuf:"varint,60,opt,name=doubt_ended_ms,json=doubtEndedMs,proto3" json:"doubt_ended_ms,omitempty"`
+	DoubtEndedMs int64 `protobuf:"varint,60,opt,name=doubt_ended_ms,json=doubtEndedMs,proto3" json:"doubt_ended_ms,omitempty"`
+	// From level 4: the last silence that the shard has heard of, as in ChainStep.
+	SilentAfter string `protobuf:"bytes,61,opt,name=silent_after,json=silentAfter,proto3" json:"silent_after,omitempty"`
+	// From level 4: the last that each other shard has told shard 0 of. By rising shard.
+	Lags          []*Lag `protobuf:"bytes,62,rep,name=lags,proto3" json:"lags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -226,6 +230,129 @@ func (x *Chain) GetDoubtEndedMs() int64 {
 	return 0
 }
 
+func (x *Chain) GetSilentAfter() string {
+	if x != nil {
+		return x.SilentAfter
+	}
+	return ""
+}
+
+func (x *Chain) GetLags() []*Lag {
+	if x != nil {
+		return x.Lags
+	}
+	return nil
+}
+
+// A shard has changes that are not yet in the store. A restore would otherwise take it for idle.
+type Lag struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// This link, or any later one, has them.
+	Awaited string `protobuf:"bytes,2,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	// The store's time, in Unix ms, at which it had last saved everything, or 0.
+	SavedMs       int64 `protobuf:"varint,3,opt,name=saved_ms,json=savedMs,proto3" json:"saved_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lag) Reset() {
+	*x = Lag{}
+	mi := &file_internal_wire_chain_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lag) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lag) ProtoMessage() {}
+
+func (x *Lag) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_chain_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lag.ProtoReflect.Descriptor instead.
+func (*Lag) Descriptor() ([]byte, []int) {
+	return file_internal_wire_chain_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Lag) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Lag) GetAwaited() string {
+	if x != nil {
+		return x.Awaited
+	}
+	return ""
+}
+
+func (x *Lag) GetSavedMs() int64 {
+	if x != nil {
+		return x.SavedMs
+	}
+	return 0
+}
+
+// The ingests' tokens that ended with no word from their holders, who may have committed them in a twin. From level 4.
+type Lapsed struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first counter of each range, and then the one after its last. Rising.
+	Bounds        []uint64 `protobuf:"varint,1,rep,packed,name=bounds,proto3" json:"bounds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lapsed) Reset() {
+	*x = Lapsed{}
+	mi := &file_internal_wire_chain_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lapsed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lapsed) ProtoMessage() {}
+
+func (x *Lapsed) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_chain_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lapsed.ProtoReflect.Descriptor instead.
+func (*Lapsed) Descriptor() ([]byte, []int) {
+	return file_internal_wire_chain_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Lapsed) GetBounds() []uint64 {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
+}
+
 // An epoch begins at each cold start and takeover.
 type Epoch struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -235,14 +362,16 @@ type Epoch struct {
 	// The count of the first link that has its beginning.
 	Link uint64 `protobuf:"varint,3,opt,name=link,proto3" json:"link,omitempty"`
 	// Its uploads with a lower counter are treated as an earlier epoch's, since a twin may have acknowledged them.
-	SparedBelow   uint64 `protobuf:"varint,4,opt,name=spared_below,json=sparedBelow,proto3" json:"spared_below,omitempty"`
+	SparedBelow uint64 `protobuf:"varint,4,opt,name=spared_below,json=sparedBelow,proto3" json:"spared_below,omitempty"`
+	// From level 4: so are those with a counter below this one, if their tokens have lapsed.
+	SilentBelow   uint64 `protobuf:"varint,5,opt,name=silent_below,json=silentBelow,proto3" json:"silent_below,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_internal_wire_chain_proto_msgTypes[1]
+	mi := &file_internal_wire_chain_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -254,7 +383,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_chain_proto_msgTypes[1]
+	mi := &file_internal_wire_chain_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -267,7 +396,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_chain_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_chain_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -298,6 +427,13 @@ func (x *Epoch) GetSparedBelow() uint64 {
 	return 0
 }
 
+func (x *Epoch) GetSilentBelow() uint64 {
+	if x != nil {
+		return x.SilentBelow
+	}
+	return 0
+}
+
 // A shard has found that the store lost links, and so may have lost a twin's.
 type Rollback struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -310,7 +446,7 @@ type Rollback struct {
 
 func (x *Rollback) Reset() {
 	*x = Rollback{}
-	mi := &file_internal_wire_chain_proto_msgTypes[2]
+	mi := &file_internal_wire_chain_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -322,7 +458,7 @@ func (x *Rollback) String() string {
 func (*Rollback) ProtoMessage() {}
 
 func (x *Rollback) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_chain_proto_msgTypes[2]
+	mi := &file_internal_wire_chain_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -335,7 +471,7 @@ func (x *Rollback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollback.ProtoReflect.Descriptor instead.
 func (*Rollback) Descriptor() ([]byte, []int) {
-	return file_internal_wire_chain_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_chain_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Rollback) GetShard() uint32 {
@@ -362,7 +498,7 @@ type LinkDigest struct {
 
 func (x *LinkDigest) Reset() {
 	*x = LinkDigest{}
-	mi := &file_internal_wire_chain_proto_msgTypes[3]
+	mi := &file_internal_wire_chain_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +510,7 @@ func (x *LinkDigest) String() string {
 func (*LinkDigest) ProtoMessage() {}
 
 func (x *LinkDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_chain_proto_msgTypes[3]
+	mi := &file_internal_wire_chain_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -387,7 +523,7 @@ func (x *LinkDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkDigest.ProtoReflect.Descriptor instead.
 func (*LinkDigest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_chain_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_chain_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LinkDigest) GetCount() uint64 {
@@ -407,7 +543,7 @@ func (x *LinkDigest) GetDigest() uint64 {
 // Every step is safe against any delay or repetition. Its outcome has the shard's Chain.
 type ChainStep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Apart from ask, want, sibling and rollback, a step of another tenure does nothing.
+	// Apart from ask, want, sibling, rollback, silent_after and lag, a step of another tenure does nothing.
 	Tenure uint64 `protobuf:"fixed64,1,opt,name=tenure,proto3" json:"tenure,omitempty"`
 	// Types that are valid to be assigned to Step:
 	//
@@ -424,6 +560,8 @@ type ChainStep struct {
 	//	*ChainStep_Compare
 	//	*ChainStep_Rollback
 	//	*ChainStep_Floor
+	//	*ChainStep_SilentAfter
+	//	*ChainStep_Lag
 	Step isChainStep_Step `protobuf_oneof:"step"`
 	// With ask: a replica has had its first look in the epoch with this first counter. It changes no replicated state.
 	LookedInEpoch uint64 `protobuf:"varint,60,opt,name=looked_in_epoch,json=lookedInEpoch,proto3" json:"looked_in_epoch,omitempty"`
@@ -433,7 +571,7 @@ type ChainStep struct {
 
 func (x *ChainStep) Reset() {
 	*x = ChainStep{}
-	mi := &file_internal_wire_chain_proto_msgTypes[4]
+	mi := &file_internal_wire_chain_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -445,7 +583,7 @@ func (x *ChainStep) String() string {
 func (*ChainStep) ProtoMessage() {}
 
 func (x *ChainStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_chain_proto_msgTypes[4]
+	mi := &file_internal_wire_chain_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -458,7 +596,7 @@ func (x *ChainStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChainStep.ProtoReflect.Descriptor instead.
 func (*ChainStep) Descriptor() ([]byte, []int) {
-	return file_internal_wire_chain_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_chain_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ChainStep) GetTenure() uint64 {
@@ -592,6 +730,24 @@ func (x *ChainStep) GetFloor() string {
 	return ""
 }
 
+func (x *ChainStep) GetSilentAfter() string {
+	if x != nil {
+		if x, ok := x.Step.(*ChainStep_SilentAfter); ok {
+			return x.SilentAfter
+		}
+	}
+	return ""
+}
+
+func (x *ChainStep) GetLag() *Lag {
+	if x != nil {
+		if x, ok := x.Step.(*ChainStep_Lag); ok {
+			return x.Lag
+		}
+	}
+	return nil
+}
+
 func (x *ChainStep) GetLookedInEpoch() uint64 {
 	if x != nil {
 		return x.LookedInEpoch
@@ -660,6 +816,15 @@ type ChainStep_Floor struct {
 	Floor string `protobuf:"bytes,50,opt,name=floor,proto3,oneof"`
 }
 
+type ChainStep_SilentAfter struct {
+	// Shard 0 wrote nothing after this link for long enough that a twin may have won the store.
+	SilentAfter string `protobuf:"bytes,61,opt,name=silent_after,json=silentAfter,proto3,oneof"`
+}
+
+type ChainStep_Lag struct {
+	Lag *Lag `protobuf:"bytes,62,opt,name=lag,proto3,oneof"`
+}
+
 func (*ChainStep_Ask) isChainStep_Step() {}
 
 func (*ChainStep_Want) isChainStep_Step() {}
@@ -686,6 +851,10 @@ func (*ChainStep_Rollback) isChainStep_Step() {}
 
 func (*ChainStep_Floor) isChainStep_Step() {}
 
+func (*ChainStep_SilentAfter) isChainStep_Step() {}
+
+func (*ChainStep_Lag) isChainStep_Step() {}
+
 // Names a link, which ends with this entry.
 type Cut struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -705,7 +874,7 @@ type Cut struct {
 
 func (x *Cut) Reset() {
 	*x = Cut{}
-	mi := &file_internal_wire_chain_proto_msgTypes[5]
+	mi := &file_internal_wire_chain_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +886,7 @@ func (x *Cut) String() string {
 func (*Cut) ProtoMessage() {}
 
 func (x *Cut) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_chain_proto_msgTypes[5]
+	mi := &file_internal_wire_chain_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +899,7 @@ func (x *Cut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cut.ProtoReflect.Descriptor instead.
 func (*Cut) Descriptor() ([]byte, []int) {
-	return file_internal_wire_chain_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_chain_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Cut) GetName() string {
@@ -778,7 +947,7 @@ type Settled struct {
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_internal_wire_chain_proto_msgTypes[6]
+	mi := &file_internal_wire_chain_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +959,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_chain_proto_msgTypes[6]
+	mi := &file_internal_wire_chain_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +972,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_internal_wire_chain_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_chain_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Settled) GetName() string {
@@ -830,7 +999,7 @@ type Sibling struct {
 
 func (x *Sibling) Reset() {
 	*x = Sibling{}
-	mi := &file_internal_wire_chain_proto_msgTypes[7]
+	mi := &file_internal_wire_chain_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +1011,7 @@ func (x *Sibling) String() string {
 func (*Sibling) ProtoMessage() {}
 
 func (x *Sibling) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_chain_proto_msgTypes[7]
+	mi := &file_internal_wire_chain_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +1024,7 @@ func (x *Sibling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sibling.ProtoReflect.Descriptor instead.
 func (*Sibling) Descriptor() ([]byte, []int) {
-	return file_internal_wire_chain_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_chain_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Sibling) GetShard() uint32 {
@@ -885,7 +1054,7 @@ type Condemn struct {
 
 func (x *Condemn) Reset() {
 	*x = Condemn{}
-	mi := &file_internal_wire_chain_proto_msgTypes[8]
+	mi := &file_internal_wire_chain_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +1066,7 @@ func (x *Condemn) String() string {
 func (*Condemn) ProtoMessage() {}
 
 func (x *Condemn) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_chain_proto_msgTypes[8]
+	mi := &file_internal_wire_chain_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +1079,7 @@ func (x *Condemn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condemn.ProtoReflect.Descriptor instead.
 func (*Condemn) Descriptor() ([]byte, []int) {
-	return file_internal_wire_chain_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_chain_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Condemn) GetTable() uint64 {
@@ -949,7 +1118,7 @@ type Condemned struct {
 
 func (x *Condemned) Reset() {
 	*x = Condemned{}
-	mi := &file_internal_wire_chain_proto_msgTypes[9]
+	mi := &file_internal_wire_chain_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1130,7 @@ func (x *Condemned) String() string {
 func (*Condemned) ProtoMessage() {}
 
 func (x *Condemned) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_chain_proto_msgTypes[9]
+	mi := &file_internal_wire_chain_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1143,7 @@ func (x *Condemned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condemned.ProtoReflect.Descriptor instead.
 func (*Condemned) Descriptor() ([]byte, []int) {
-	return file_internal_wire_chain_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_chain_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Condemned) GetThrough() uint64 {
@@ -1009,7 +1178,7 @@ var File_internal_wire_chain_proto protoreflect.FileDescriptor
 
 const file_internal_wire_chain_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/chain.proto\x12\ttamp.wire\x1a\x19proto/tamp/v1/chain.proto\x1a\x1bproto/tamp/v1/cluster.proto\"\xd9\x04\n" +
+	"\x19internal/wire/chain.proto\x12\ttamp.wire\x1a\x19proto/tamp/v1/chain.proto\x1a\x1bproto/tamp/v1/cluster.proto\"\xa0\x05\n" +
 	"\x05Chain\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12$\n" +
 	"\x05store\x18\x02 \x01(\v2\x0e.tamp.v1.StoreR\x05store\x12)\n" +
@@ -1031,19 +1200,28 @@ const file_internal_wire_chain_proto_rawDesc = "" +
 	"\trollbacks\x18\x10 \x03(\v2\x13.tamp.wire.RollbackR\trollbacks\x12\x14\n" +
 	"\x05floor\x182 \x01(\tR\x05floor\x12\x17\n" +
 	"\aheld_up\x18\x1e \x01(\tR\x06heldUp\x12$\n" +
-	"\x0edoubt_ended_ms\x18< \x01(\x03R\fdoubtEndedMs\"{\n" +
+	"\x0edoubt_ended_ms\x18< \x01(\x03R\fdoubtEndedMs\x12!\n" +
+	"\fsilent_after\x18= \x01(\tR\vsilentAfter\x12\"\n" +
+	"\x04lags\x18> \x03(\v2\x0e.tamp.wire.LagR\x04lags\"P\n" +
+	"\x03Lag\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
+	"\aawaited\x18\x02 \x01(\tR\aawaited\x12\x19\n" +
+	"\bsaved_ms\x18\x03 \x01(\x03R\asavedMs\" \n" +
+	"\x06Lapsed\x12\x16\n" +
+	"\x06bounds\x18\x01 \x03(\x04R\x06bounds\"\x9e\x01\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12#\n" +
 	"\rfirst_counter\x18\x02 \x01(\x04R\ffirstCounter\x12\x12\n" +
 	"\x04link\x18\x03 \x01(\x04R\x04link\x12!\n" +
-	"\fspared_below\x18\x04 \x01(\x04R\vsparedBelow\"4\n" +
+	"\fspared_below\x18\x04 \x01(\x04R\vsparedBelow\x12!\n" +
+	"\fsilent_below\x18\x05 \x01(\x04R\vsilentBelow\"4\n" +
 	"\bRollback\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04mark\x18\x02 \x01(\x06R\x04mark\":\n" +
 	"\n" +
 	"LinkDigest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\x9a\x04\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xe3\x04\n" +
 	"\tChainStep\x12\x16\n" +
 	"\x06tenure\x18\x01 \x01(\x06R\x06tenure\x12\x12\n" +
 	"\x03ask\x18\x02 \x01(\bH\x00R\x03ask\x12\x14\n" +
@@ -1059,7 +1237,9 @@ const file_internal_wire_chain_proto_rawDesc = "" +
 	"\x05enter\x18\v \x01(\x0e2\x13.tamp.v1.ChainPhaseH\x00R\x05enter\x12\x1a\n" +
 	"\acompare\x18\f \x01(\bH\x00R\acompare\x121\n" +
 	"\brollback\x18\r \x01(\v2\x13.tamp.wire.RollbackH\x00R\brollback\x12\x16\n" +
-	"\x05floor\x182 \x01(\tH\x00R\x05floor\x12&\n" +
+	"\x05floor\x182 \x01(\tH\x00R\x05floor\x12#\n" +
+	"\fsilent_after\x18= \x01(\tH\x00R\vsilentAfter\x12\"\n" +
+	"\x03lag\x18> \x01(\v2\x0e.tamp.wire.LagH\x00R\x03lag\x12&\n" +
 	"\x0flooked_in_epoch\x18< \x01(\x04R\rlookedInEpochB\x06\n" +
 	"\x04step\"y\n" +
 	"\x03Cut\x12\x12\n" +
@@ -1098,41 +1278,45 @@ func file_internal_wire_chain_proto_rawDescGZIP() []byte {
 	return file_internal_wire_chain_proto_rawDescData
 }
 
-var file_internal_wire_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_wire_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_wire_chain_proto_goTypes = []any{
 	(*Chain)(nil),      // 0: tamp.wire.Chain
-	(*Epoch)(nil),      // 1: tamp.wire.Epoch
-	(*Rollback)(nil),   // 2: tamp.wire.Rollback
-	(*LinkDigest)(nil), // 3: tamp.wire.LinkDigest
-	(*ChainStep)(nil),  // 4: tamp.wire.ChainStep
-	(*Cut)(nil),        // 5: tamp.wire.Cut
-	(*Settled)(nil),    // 6: tamp.wire.Settled
-	(*Sibling)(nil),    // 7: tamp.wire.Sibling
-	(*Condemn)(nil),    // 8: tamp.wire.Condemn
-	(*Condemned)(nil),  // 9: tamp.wire.Condemned
-	(*v1.Store)(nil),   // 10: tamp.v1.Store
-	(v1.ChainPhase)(0), // 11: tamp.v1.ChainPhase
-	(*v1.Rival)(nil),   // 12: tamp.v1.Rival
+	(*Lag)(nil),        // 1: tamp.wire.Lag
+	(*Lapsed)(nil),     // 2: tamp.wire.Lapsed
+	(*Epoch)(nil),      // 3: tamp.wire.Epoch
+	(*Rollback)(nil),   // 4: tamp.wire.Rollback
+	(*LinkDigest)(nil), // 5: tamp.wire.LinkDigest
+	(*ChainStep)(nil),  // 6: tamp.wire.ChainStep
+	(*Cut)(nil),        // 7: tamp.wire.Cut
+	(*Settled)(nil),    // 8: tamp.wire.Settled
+	(*Sibling)(nil),    // 9: tamp.wire.Sibling
+	(*Condemn)(nil),    // 10: tamp.wire.Condemn
+	(*Condemned)(nil),  // 11: tamp.wire.Condemned
+	(*v1.Store)(nil),   // 12: tamp.v1.Store
+	(v1.ChainPhase)(0), // 13: tamp.v1.ChainPhase
+	(*v1.Rival)(nil),   // 14: tamp.v1.Rival
 }
 var file_internal_wire_chain_proto_depIdxs = []int32{
-	10, // 0: tamp.wire.Chain.store:type_name -> tamp.v1.Store
-	11, // 1: tamp.wire.Chain.stage:type_name -> tamp.v1.ChainPhase
-	1,  // 2: tamp.wire.Chain.epoch:type_name -> tamp.wire.Epoch
-	3,  // 3: tamp.wire.Chain.agreed:type_name -> tamp.wire.LinkDigest
-	12, // 4: tamp.wire.Chain.rival:type_name -> tamp.v1.Rival
-	2,  // 5: tamp.wire.Chain.rollbacks:type_name -> tamp.wire.Rollback
-	5,  // 6: tamp.wire.ChainStep.cut:type_name -> tamp.wire.Cut
-	6,  // 7: tamp.wire.ChainStep.settled:type_name -> tamp.wire.Settled
-	3,  // 8: tamp.wire.ChainStep.agreed:type_name -> tamp.wire.LinkDigest
-	12, // 9: tamp.wire.ChainStep.lost:type_name -> tamp.v1.Rival
-	7,  // 10: tamp.wire.ChainStep.sibling:type_name -> tamp.wire.Sibling
-	11, // 11: tamp.wire.ChainStep.enter:type_name -> tamp.v1.ChainPhase
-	2,  // 12: tamp.wire.ChainStep.rollback:type_name -> tamp.wire.Rollback
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	12, // 0: tamp.wire.Chain.store:type_name -> tamp.v1.Store
+	13, // 1: tamp.wire.Chain.stage:type_name -> tamp.v1.ChainPhase
+	3,  // 2: tamp.wire.Chain.epoch:type_name -> tamp.wire.Epoch
+	5,  // 3: tamp.wire.Chain.agreed:type_name -> tamp.wire.LinkDigest
+	14, // 4: tamp.wire.Chain.rival:type_name -> tamp.v1.Rival
+	4,  // 5: tamp.wire.Chain.rollbacks:type_name -> tamp.wire.Rollback
+	1,  // 6: tamp.wire.Chain.lags:type_name -> tamp.wire.Lag
+	7,  // 7: tamp.wire.ChainStep.cut:type_name -> tamp.wire.Cut
+	8,  // 8: tamp.wire.ChainStep.settled:type_name -> tamp.wire.Settled
+	5,  // 9: tamp.wire.ChainStep.agreed:type_name -> tamp.wire.LinkDigest
+	14, // 10: tamp.wire.ChainStep.lost:type_name -> tamp.v1.Rival
+	9,  // 11: tamp.wire.ChainStep.sibling:type_name -> tamp.wire.Sibling
+	13, // 12: tamp.wire.ChainStep.enter:type_name -> tamp.v1.ChainPhase
+	4,  // 13: tamp.wire.ChainStep.rollback:type_name -> tamp.wire.Rollback
+	1,  // 14: tamp.wire.ChainStep.lag:type_name -> tamp.wire.Lag
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_chain_proto_init() }
@@ -1140,7 +1324,7 @@ func file_internal_wire_chain_proto_init() {
 	if File_internal_wire_chain_proto != nil {
 		return
 	}
-	file_internal_wire_chain_proto_msgTypes[4].OneofWrappers = []any{
+	file_internal_wire_chain_proto_msgTypes[6].OneofWrappers = []any{
 		(*ChainStep_Ask)(nil),
 		(*ChainStep_Want)(nil),
 		(*ChainStep_Cut)(nil),
@@ -1154,6 +1338,8 @@ func file_internal_wire_chain_proto_init() {
 		(*ChainStep_Compare)(nil),
 		(*ChainStep_Rollback)(nil),
 		(*ChainStep_Floor)(nil),
+		(*ChainStep_SilentAfter)(nil),
+		(*ChainStep_Lag)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1161,7 +1347,7 @@ func file_internal_wire_chain_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_chain_proto_rawDesc), len(file_internal_wire_chain_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

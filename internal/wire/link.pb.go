@@ -47,8 +47,10 @@ type LinkHeader struct {
 	// With no parent: the head that it took the place of, if any. The log between the two is not in the store.
 	Previous string `protobuf:"bytes,11,opt,name=previous,proto3" json:"previous,omitempty"`
 	// The last entry's index in its writer's log, and its xxhash. By them a damaged replica knows that entry in its own.
-	LastIndex     uint64 `protobuf:"varint,320,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	LastSum       uint64 `protobuf:"fixed64,321,opt,name=last_sum,json=lastSum,proto3" json:"last_sum,omitempty"`
+	LastIndex uint64 `protobuf:"varint,320,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastSum   uint64 `protobuf:"fixed64,321,opt,name=last_sum,json=lastSum,proto3" json:"last_sum,omitempty"`
+	// In shard 0.
+	Whereabouts   *Whereabouts `protobuf:"bytes,322,opt,name=whereabouts,proto3" json:"whereabouts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -181,6 +183,67 @@ func (x *LinkHeader) GetLastSum() uint64 {
 	return 0
 }
 
+func (x *LinkHeader) GetWhereabouts() *Whereabouts {
+	if x != nil {
+		return x.Whereabouts
+	}
+	return nil
+}
+
+// Where a recovery can ask whether a cluster still runs.
+type Whereabouts struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Cluster uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// Those of its members.
+	Addresses     []string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Whereabouts) Reset() {
+	*x = Whereabouts{}
+	mi := &file_internal_wire_link_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Whereabouts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Whereabouts) ProtoMessage() {}
+
+func (x *Whereabouts) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_link_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Whereabouts.ProtoReflect.Descriptor instead.
+func (*Whereabouts) Descriptor() ([]byte, []int) {
+	return file_internal_wire_link_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Whereabouts) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
+	}
+	return 0
+}
+
+func (x *Whereabouts) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
 // A shard's state after the last entry of a link, or before its first.
 type Manifest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -196,7 +259,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_internal_wire_link_proto_msgTypes[1]
+	mi := &file_internal_wire_link_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -208,7 +271,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_link_proto_msgTypes[1]
+	mi := &file_internal_wire_link_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -221,7 +284,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_link_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_link_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Manifest) GetLink() string {
@@ -268,7 +331,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_internal_wire_link_proto_msgTypes[2]
+	mi := &file_internal_wire_link_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -280,7 +343,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_link_proto_msgTypes[2]
+	mi := &file_internal_wire_link_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -293,7 +356,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_internal_wire_link_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_link_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Piece) GetObject() string {
@@ -345,7 +408,7 @@ type Unshipped struct {
 
 func (x *Unshipped) Reset() {
 	*x = Unshipped{}
-	mi := &file_internal_wire_link_proto_msgTypes[3]
+	mi := &file_internal_wire_link_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -357,7 +420,7 @@ func (x *Unshipped) String() string {
 func (*Unshipped) ProtoMessage() {}
 
 func (x *Unshipped) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_link_proto_msgTypes[3]
+	mi := &file_internal_wire_link_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -370,7 +433,7 @@ func (x *Unshipped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unshipped.ProtoReflect.Descriptor instead.
 func (*Unshipped) Descriptor() ([]byte, []int) {
-	return file_internal_wire_link_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_link_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Unshipped) GetLink() string {
@@ -405,7 +468,7 @@ var File_internal_wire_link_proto protoreflect.FileDescriptor
 
 const file_internal_wire_link_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/link.proto\x12\ttamp.wire\x1a\x1bproto/tamp/v1/cluster.proto\"\x86\x03\n" +
+	"\x18internal/wire/link.proto\x12\ttamp.wire\x1a\x1bproto/tamp/v1/cluster.proto\"\xc1\x03\n" +
 	"\n" +
 	"LinkHeader\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x06R\x05chain\x12\x14\n" +
@@ -425,7 +488,11 @@ const file_internal_wire_link_proto_rawDesc = "" +
 	"\bprevious\x18\v \x01(\tR\bprevious\x12\x1e\n" +
 	"\n" +
 	"last_index\x18\xc0\x02 \x01(\x04R\tlastIndex\x12\x1a\n" +
-	"\blast_sum\x18\xc1\x02 \x01(\x06R\alastSum\"\x93\x01\n" +
+	"\blast_sum\x18\xc1\x02 \x01(\x06R\alastSum\x129\n" +
+	"\vwhereabouts\x18\xc2\x02 \x01(\v2\x16.tamp.wire.WhereaboutsR\vwhereabouts\"E\n" +
+	"\vWhereabouts\x12\x18\n" +
+	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1c\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddresses\"\x93\x01\n" +
 	"\bManifest\x12\x12\n" +
 	"\x04link\x18\x01 \x01(\tR\x04link\x12\x1b\n" +
 	"\tlink_hash\x18\x02 \x01(\fR\blinkHash\x12(\n" +
@@ -455,23 +522,25 @@ func file_internal_wire_link_proto_rawDescGZIP() []byte {
 	return file_internal_wire_link_proto_rawDescData
 }
 
-var file_internal_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_wire_link_proto_goTypes = []any{
-	(*LinkHeader)(nil), // 0: tamp.wire.LinkHeader
-	(*Manifest)(nil),   // 1: tamp.wire.Manifest
-	(*Piece)(nil),      // 2: tamp.wire.Piece
-	(*Unshipped)(nil),  // 3: tamp.wire.Unshipped
-	(*v1.Store)(nil),   // 4: tamp.v1.Store
+	(*LinkHeader)(nil),  // 0: tamp.wire.LinkHeader
+	(*Whereabouts)(nil), // 1: tamp.wire.Whereabouts
+	(*Manifest)(nil),    // 2: tamp.wire.Manifest
+	(*Piece)(nil),       // 3: tamp.wire.Piece
+	(*Unshipped)(nil),   // 4: tamp.wire.Unshipped
+	(*v1.Store)(nil),    // 5: tamp.v1.Store
 }
 var file_internal_wire_link_proto_depIdxs = []int32{
-	4, // 0: tamp.wire.LinkHeader.sealed_for:type_name -> tamp.v1.Store
-	2, // 1: tamp.wire.Manifest.pieces:type_name -> tamp.wire.Piece
-	2, // 2: tamp.wire.Manifest.segments:type_name -> tamp.wire.Piece
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	5, // 0: tamp.wire.LinkHeader.sealed_for:type_name -> tamp.v1.Store
+	1, // 1: tamp.wire.LinkHeader.whereabouts:type_name -> tamp.wire.Whereabouts
+	3, // 2: tamp.wire.Manifest.pieces:type_name -> tamp.wire.Piece
+	3, // 3: tamp.wire.Manifest.segments:type_name -> tamp.wire.Piece
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_link_proto_init() }
@@ -485,7 +554,7 @@ func file_internal_wire_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_link_proto_rawDesc), len(file_internal_wire_link_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

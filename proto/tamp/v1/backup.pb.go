@@ -151,6 +151,8 @@ type BackupUses struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A manifest names them.
 	Exported bool `protobuf:"varint,1,opt,name=exported,proto3" json:"exported,omitempty"`
+	// From level 4: when each such export was made, in Unix ms, or 0 for those that did not say. Ending the last ends exported.
+	Exports []int64 `protobuf:"varint,20,rep,packed,name=exports,proto3" json:"exports,omitempty"`
 	// The ids of the clusters that were cloned from it.
 	Clones []uint64 `protobuf:"fixed64,2,rep,packed,name=clones,proto3" json:"clones,omitempty"`
 	// The names of the tables that are being restored from it.
@@ -194,6 +196,13 @@ func (x *BackupUses) GetExported() bool {
 		return x.Exported
 	}
 	return false
+}
+
+func (x *BackupUses) GetExports() []int64 {
+	if x != nil {
+		return x.Exports
+	}
+	return nil
 }
 
 func (x *BackupUses) GetClones() []uint64 {
@@ -453,10 +462,11 @@ const file_proto_tamp_v1_backup_proto_rawDesc = "" +
 	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\bR\x05epoch\x12'\n" +
 	"\x04uses\x18\x04 \x01(\v2\x13.tamp.v1.BackupUsesR\x04uses\x12\x16\n" +
-	"\x06record\x18\x05 \x01(\fR\x06record\"X\n" +
+	"\x06record\x18\x05 \x01(\fR\x06record\"r\n" +
 	"\n" +
 	"BackupUses\x12\x1a\n" +
-	"\bexported\x18\x01 \x01(\bR\bexported\x12\x16\n" +
+	"\bexported\x18\x01 \x01(\bR\bexported\x12\x18\n" +
+	"\aexports\x18\x14 \x03(\x03R\aexports\x12\x16\n" +
 	"\x06clones\x18\x02 \x03(\x06R\x06clones\x12\x16\n" +
 	"\x06copies\x18\x03 \x03(\tR\x06copies\"\x18\n" +
 	"\x16ListHeldBackupsRequest\"`\n" +

@@ -436,7 +436,9 @@ type CheckStoreRequest struct {
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Store *Store                 `protobuf:"bytes,2,opt,name=store,proto3" json:"store,omitempty"`
 	// By id, the versions of the tables that need no second look.
-	Checked       map[uint64]uint64 `protobuf:"bytes,3,rep,name=checked,proto3" json:"checked,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Checked map[uint64]uint64 `protobuf:"bytes,3,rep,name=checked,proto3" json:"checked,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Members set it for each other, to look only for the uploads that a salvage would need once the shard has adopted some state. It is opaque.
+	Adopting      []byte `protobuf:"bytes,4,opt,name=adopting,proto3,oneof" json:"adopting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -488,6 +490,13 @@ func (x *CheckStoreRequest) GetStore() *Store {
 func (x *CheckStoreRequest) GetChecked() map[uint64]uint64 {
 	if x != nil {
 		return x.Checked
+	}
+	return nil
+}
+
+func (x *CheckStoreRequest) GetAdopting() []byte {
+	if x != nil {
+		return x.Adopting
 	}
 	return nil
 }
@@ -610,14 +619,16 @@ const file_proto_tamp_v1_recovery_proto_rawDesc = "" +
 	"\x06shards\x18\x02 \x03(\v2\x16.tamp.v1.ShardTakeoverR\x06shards\x12\x16\n" +
 	"\x06tables\x18\x03 \x01(\x04R\x06tables\x12 \n" +
 	"\vcredentials\x18\x04 \x03(\tR\vcredentials\x12$\n" +
-	"\x05store\x18\x05 \x01(\v2\x0e.tamp.v1.StoreR\x05store\"\xce\x01\n" +
+	"\x05store\x18\x05 \x01(\v2\x0e.tamp.v1.StoreR\x05store\"\xfc\x01\n" +
 	"\x11CheckStoreRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12$\n" +
 	"\x05store\x18\x02 \x01(\v2\x0e.tamp.v1.StoreR\x05store\x12A\n" +
-	"\achecked\x18\x03 \x03(\v2'.tamp.v1.CheckStoreRequest.CheckedEntryR\achecked\x1a:\n" +
+	"\achecked\x18\x03 \x03(\v2'.tamp.v1.CheckStoreRequest.CheckedEntryR\achecked\x12\x1f\n" +
+	"\badopting\x18\x04 \x01(\fH\x00R\badopting\x88\x01\x01\x1a:\n" +
 	"\fCheckedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x82\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\v\n" +
+	"\t_adopting\"\x82\x02\n" +
 	"\n" +
 	"StoreCheck\x12\x14\n" +
 	"\x05files\x18\x01 \x01(\x04R\x05files\x12#\n" +
@@ -681,6 +692,7 @@ func file_proto_tamp_v1_recovery_proto_init() {
 	}
 	file_proto_tamp_v1_cluster_proto_init()
 	file_proto_tamp_v1_deletion_proto_init()
+	file_proto_tamp_v1_recovery_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

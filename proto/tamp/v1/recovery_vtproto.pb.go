@@ -453,6 +453,13 @@ func (m *CheckStoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Adopting != nil {
+		i -= len(m.Adopting)
+		copy(dAtA[i:], m.Adopting)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Adopting)))
+		i--
+		dAtA[i] = 0x22
+	}
 	if len(m.Checked) > 0 {
 		for k := range m.Checked {
 			v := m.Checked[k]
@@ -739,6 +746,10 @@ func (m *CheckStoreRequest) SizeVT() (n int) {
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + 1 + protohelpers.SizeOfVarint(uint64(v))
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.Adopting != nil {
+		l = len(m.Adopting)
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1991,6 +2002,40 @@ func (m *CheckStoreRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Checked[mapkey] = mapvalue
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Adopting", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Adopting = append(m.Adopting[:0], dAtA[iNdEx:postIndex]...)
+			if m.Adopting == nil {
+				m.Adopting = []byte{}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

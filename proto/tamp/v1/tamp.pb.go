@@ -2364,6 +2364,8 @@ type StatusRequest struct {
 	History bool `protobuf:"varint,120,opt,name=history,proto3" json:"history,omitempty"`
 	// Give the settings with every change that was acknowledged before the call, or fail. That needs a shard with a leader.
 	CurrentSettings bool `protobuf:"varint,200,opt,name=current_settings,json=currentSettings,proto3" json:"current_settings,omitempty"`
+	// With current_settings: after a cold start, give those of the disks, though the store has yet to show that they are the latest.
+	UnprovenSettings bool `protobuf:"varint,201,opt,name=unproven_settings,json=unprovenSettings,proto3" json:"unproven_settings,omitempty"`
 	// With detail: the prefixes of table names by which to split the backlogs.
 	Pools         []string `protobuf:"bytes,280,rep,name=pools,proto3" json:"pools,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2424,6 +2426,13 @@ func (x *StatusRequest) GetHistory() bool {
 func (x *StatusRequest) GetCurrentSettings() bool {
 	if x != nil {
 		return x.CurrentSettings
+	}
+	return false
+}
+
+func (x *StatusRequest) GetUnprovenSettings() bool {
+	if x != nil {
+		return x.UnprovenSettings
 	}
 	return false
 }
@@ -2677,12 +2686,13 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\bmoved_to\x18\x02 \x01(\tR\amovedTo\x12$\n" +
 	"\x0eold_store_gone\x18\x03 \x01(\bR\foldStoreGone\x12#\n" +
 	"\rallow_missing\x18\x04 \x01(\bR\fallowMissing\x12&\n" +
-	"\x0fgive_up_commits\x18\x05 \x01(\bR\rgiveUpCommitsJ\x04\b\x01\x10\x02\"\x9a\x01\n" +
+	"\x0fgive_up_commits\x18\x05 \x01(\bR\rgiveUpCommitsJ\x04\b\x01\x10\x02\"\xc8\x01\n" +
 	"\rStatusRequest\x12\x16\n" +
 	"\x06detail\x18\x01 \x01(\bR\x06detail\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x18\n" +
 	"\ahistory\x18x \x01(\bR\ahistory\x12*\n" +
-	"\x10current_settings\x18\xc8\x01 \x01(\bR\x0fcurrentSettings\x12\x15\n" +
+	"\x10current_settings\x18\xc8\x01 \x01(\bR\x0fcurrentSettings\x12,\n" +
+	"\x11unproven_settings\x18\xc9\x01 \x01(\bR\x10unprovenSettings\x12\x15\n" +
 	"\x05pools\x18\x98\x02 \x03(\tR\x05pools\"k\n" +
 	"\x0fOverviewRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12-\n" +

@@ -2279,6 +2279,18 @@ func (m *StatusRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xc2
 		}
 	}
+	if m.UnprovenSettings {
+		i--
+		if m.UnprovenSettings {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.CurrentSettings {
 		i--
 		if m.CurrentSettings {
@@ -3252,6 +3264,9 @@ func (m *StatusRequest) SizeVT() (n int) {
 		n += 3
 	}
 	if m.CurrentSettings {
+		n += 3
+	}
+	if m.UnprovenSettings {
 		n += 3
 	}
 	if len(m.Pools) > 0 {
@@ -8593,6 +8608,26 @@ func (m *StatusRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CurrentSettings = bool(v != 0)
+		case 201:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnprovenSettings", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UnprovenSettings = bool(v != 0)
 		case 280:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Pools", wireType)
