@@ -23,6 +23,8 @@ type Snapshot struct {
 	At string
 	// Sequences are the producers', if they were asked for.
 	Sequences []*tampv1.Sequence
+	// Doubt names a window that is left out, though the range may start inside it. A table that declares its windows' length has none.
+	Doubt string
 
 	ctx   context.Context
 	close func()
@@ -85,7 +87,7 @@ func (c *Client) snapshotUnpinned(ctx context.Context, request *tampv1.ListFiles
 }
 
 func snapshotOf(open context.Context, l *tampv1.Listing, end func()) *Snapshot {
-	return &Snapshot{Table: l.GetTable(), Runs: l.GetRuns(), Backup: l.GetBackup(), At: l.GetAt(), Sequences: l.GetSequences(), ctx: open, close: end}
+	return &Snapshot{Table: l.GetTable(), Runs: l.GetRuns(), Backup: l.GetBackup(), At: l.GetAt(), Sequences: l.GetSequences(), Doubt: l.GetDoubt(), ctx: open, close: end}
 }
 
 // Context ends at Close, or with the cause [ErrLeaseLost] when the pin is lost, as it is at its maximum age.

@@ -27,6 +27,25 @@ Python reads each cell's sort columns. It takes no key that its cell lacked, sin
 - **Refusing any start that is no window with rows** breaks a follower of today's window before its first write.
 
 So a length that is not declared is inferred from the windows of the eight days before, and of the range: their greatest common divisor, cut to a day or a part of an hour.
-It is a guess. It is too long for a table of five minutes whose few windows are all on the hour, and the listing is then refused needlessly. It is too short for weeks.
+It is a guess. It is too long for a table of five minutes whose few windows are all on the hour, and the listing is then refused needlessly.
 The check runs on the listing's frozen image, off the shard's loop, and ends at the first windows that show the start to be on their grid.
 A look at other partitions' windows was tried and removed, since an image for one partition may lack them.
+
+## What cannot be had
+
+Take a table of six-hour windows with rows at 0:00, 6:00 and 12:00, and a table of hours that a job fills every six hours. Their catalogs are equal. A listing from 15:00 must have the window of 12:00
+in the first, or be refused, and must be answered without it in the second. So every rule either answers the first wrongly or refuses the second. Three patches moved that line, and each traded one fault for the other.
+
+What the catalog can prove is that no window is longer than the shortest gap between two, give or take what the calendar does to days and months. So a start now has one of three verdicts.
+
+| The start | Verdict |
+| --- | --- |
+| Has rows, is on the grid of a gap, or is at least that gap past the window before | Answered |
+| Is inside a UTC month, week, day, hour or even part of one, and every window starts such a unit | Refused |
+| Any other | Answered, with a `doubt` that names the window |
+
+- **Refusing every doubted start** would never be wrong, but breaks the manual's follower of today on a table's second day, and any reader of a table that a daily job fills.
+- **Refusing three evenly spaced windows** was built, and removed. It refused sparse hours in 2 of 150 seeds of the simulator.
+- **Weeks and months** are the only refusals that the fourth release lacked. They are needless for a table of days in which two years' rows all fall on one weekday, or on firsts. That is rarer than a table of weeks, and a refusal is the lesser fault.
+
+The proof assumes that a table's windows have one length, of a year at most. It misses the 25th hour of the day on which clocks go back. A declared length ends all guessing, and no longer needs a retention.

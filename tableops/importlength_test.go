@@ -1,13 +1,12 @@
 package tableops_test
 
 import (
-	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/quarrystone/tamp/client"
-	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/server/servertest"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/tableops"
@@ -44,15 +43,14 @@ func setRetention(t *testing.T, c *client.Client, name string, retention *tampv1
 	must(c.AlterTable(t.Context(), &tampv1.AlterTableRequest{Table: name, Id: table.Id, Revision: table.Revision, Retention: retention}))
 }
 
-func TestKnownBugTurningRetentionOffForgetsTheLengthOfWindows(t *testing.T) {
+func TestTurningRetentionOffKeepsTheLengthOfWindows(t *testing.T) {
 	c := startCluster().Client
 	table, inside := weeklyTable(t)
-	setRetention(t, c, table, &tampv1.Retention{})
-	var wrong error
-	if listing, err := c.List(t.Context(), &tampv1.ListFilesRequest{Table: table, MinWindow: &inside}); err == nil && len(listing.Runs) == 0 {
-		wrong = errors.New("a range that starts inside the week is answered with no runs")
-	} else if err != nil && !strings.Contains(err.Error(), "is inside the window") {
-		t.Fatal(err)
+	for _, length := range []uint64{0, 0, 1} {
+		setRetention(t, c, table, &tampv1.Retention{WindowSeconds: length})
+		_, err := c.List(t.Context(), &tampv1.ListFilesRequest{Table: table, MinWindow: &inside})
+		if length == 0 && !strings.Contains(fmt.Sprint(err), "is inside the window") || length == 1 && err != nil {
+			t.Errorf("after off with a length of %d, a range that starts inside the week gives %v", length, err)
+		}
 	}
-	known.Bug(t, wrong)
 }

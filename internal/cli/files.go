@@ -34,6 +34,7 @@ func (c *filesCmd) Run(ctx context.Context, out *console) error {
 		var key []byte
 		printKey := func(text, key []byte) []byte { return append(text, key...) }
 		err := conn.ListPatiently(ctx, c.request(c.Table), func(part *tampv1.Listing) error {
+			out.tellDoubt(part.Doubt)
 			if c.Build != "" {
 				part.Runs = slices.DeleteFunc(part.Runs, func(run *tampv1.Run) bool { return run.Build != c.Build })
 			}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"fmt"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -56,4 +57,11 @@ func partitionOf(label *string, none bool) *string {
 
 func (f cellFlags) cells() *tampv1.Cells {
 	return &tampv1.Cells{Partition: partitionOf(f.Partition, f.NoPartition), MinWindow: cmp.Or(f.Window, f.MinWindow), MaxWindow: cmp.Or(f.Window, f.MaxWindow)}
+}
+
+// tellDoubt passes on what a listing says of a window that it may have left out wrongly.
+func (out *console) tellDoubt(doubt string) {
+	if doubt != "" {
+		fmt.Fprintln(out.stderr, "tamp: warning:", doubt)
+	}
 }

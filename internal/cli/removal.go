@@ -32,12 +32,13 @@ type extent struct {
 	table                     *tampv1.Table
 	cells, files, rows, bytes uint64
 	minWindow, maxWindow      int64
+	doubt                     string
 }
 
 func measure(ctx context.Context, conn *connection, table string, cells *tampv1.Cells) (e extent, err error) {
 	var last *tampv1.Run
 	listing, err := conn.List(ctx, &tampv1.ListFilesRequest{Table: table, Partition: cells.Partition, MinWindow: cells.MinWindow, MaxWindow: cells.MaxWindow})
-	e.table = listing.GetTable()
+	e.table, e.doubt = listing.GetTable(), listing.GetDoubt()
 	for _, run := range listing.GetRuns() {
 		if last == nil {
 			e.minWindow, e.maxWindow = run.Window, run.Window
@@ -77,6 +78,7 @@ func (c *tableDropWindowsCmd) Run(ctx context.Context, out *console) error {
 		if err != nil {
 			return err
 		}
+		out.tellDoubt(e.doubt)
 		if ok, err := c.confirm(out, e.String(), e.files); !ok {
 			return err
 		}

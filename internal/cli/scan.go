@@ -84,6 +84,7 @@ func (c *scanCmd) Run(ctx context.Context, out *console) error {
 			return err
 		}
 		defer snapshot.Close()
+		out.tellDoubt(snapshot.Doubt)
 		if err := c.printRows(ctx, out, store, snapshot); err != nil || c.Guard == "" {
 			return err
 		}

@@ -36,7 +36,8 @@ type tableRetainCmd struct {
 }
 
 func (*tableRetainCmd) Help() string {
-	return "Windows are read as Unix seconds. One whose end is older than the period is dropped whole, and writes to it are refused."
+	return "Windows are read as Unix seconds. One whose end is older than the period is dropped whole, and writes to it are refused. " +
+		"With off, the table keeps its windows' length, or takes the one that you give."
 }
 
 func (c *tableRetainCmd) Run(ctx context.Context, out *console) error {
@@ -47,6 +48,9 @@ func (c *tableRetainCmd) Run(ctx context.Context, out *console) error {
 			if c.WindowLength = new(windowLength(tiesOf(e.table.GetSpec()).WindowSeconds)); *c.WindowLength == 0 {
 				return usagef("say how long a window is, such as --window-length 1h, so that the period can count from its end")
 			}
+		}
+		if c.Period == 0 && c.WindowLength != nil {
+			r.WindowSeconds = max(1, uint64(*c.WindowLength)) // In the request, 0 would keep the length.
 		}
 		if err == nil && c.Period != 0 {
 			r = retention.At(&tampv1.Retention{Seconds: uint64(c.Period), WindowSeconds: uint64(*c.WindowLength)}, time.Now())
@@ -69,6 +73,9 @@ func (c *tableRetainCmd) Run(ctx context.Context, out *console) error {
 		request := remote.AlterationOf(e.table)
 		request.Retention = r
 		table, err := conn.AlterTable(ctx, request)
+		if err == nil && c.Period == 0 && r.WindowSeconds > 1 && table.UnretainedWindowSeconds == 0 {
+			fmt.Fprintln(out.stderr, `tamp: warning: with the retention off, the windows' length is kept only after "tamp upgrade finish"`)
+		}
 		if err == nil {
 			fmt.Fprintf(out.stdout, "Retention is %s. Removed %s.\n", describeRetention(table.Retention), what)
 		}

@@ -6,6 +6,6 @@
 
 **Cause.** The table keeps a length only if the request gives one, and `off` gives none.
 
-**Fix.** None yet. Keeping the length always would leave no way to take back a wrong one, so the command needs that too.
+**Fix.** At level 4 the catalog keeps the length. `off --window-length` gives another, and 0 there says that no range can start inside a window.
 
-**Test.** `TestKnownBugTurningRetentionOffForgetsTheLengthOfWindows`.
+**Test.** `TestTurningRetentionOffKeepsTheLengthOfWindows`.

@@ -1,6 +1,7 @@
 """Turns the API's listings into snapshots."""
 
 import base64
+import warnings
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from datetime import datetime
@@ -81,6 +82,8 @@ class Selection:
         self, head: Message, runs: Sequence[Message], store: Store, nodes: Nodes, schemas: Schemas, hold: Hold | None
     ) -> Snapshot:
         """head is the listing's first part."""
+        if doubt := head.get("doubt"):
+            warnings.warn(doubt, stacklevel=3)
         listed = head["table"]
         found = [(run, file, _file_of(file, run, store)) for run in runs for file in run["files"]]
         options = Options.of_table(spec := listed["spec"])

@@ -1,9 +1,12 @@
 """Appending to several cells, reading ranges of keys, and following."""
 
 import datetime as dt
+import os
 import random
+import subprocess
 import threading
 import time
+import warnings
 from collections.abc import Callable
 from typing import Any
 
@@ -100,6 +103,25 @@ def test_a_followers_snapshot_ends_with_the_delete_delay(
         snapshot.dataset()
     assert follower.next(timeout=0) is None
     assert snapshot.dataset().count_rows() == 0
+
+
+def test_a_range_that_may_start_inside_a_window_warns_until_the_length_is_given(
+    client: tamp.Client, table: str, command: Callable[..., str]
+) -> None:
+    midnight, noon = 1_799_366_400, 1_799_409_600
+    client.create_table(table, pa.schema({"k": pa.int64()}), sort_by=["k"])
+    client.append(table, pa.table({"k": [1]}), window=midnight)
+    with pytest.warns(UserWarning, match=f"inside window {midnight}"):
+        client.snapshot(table, min_window=noon).close()
+    for words in ["scan"], ["files"], ["table", "drop-windows"]:
+        line = [os.environ["RUN_AS_TAMP"], *words, table, f"--min-window={noon}"]
+        assert f"inside window {midnight}" in subprocess.run(line, capture_output=True, text=True, check=True).stderr
+    command("table", "retain", table, "off", "--window-length=1d")
+    with pytest.raises(tamp.RefusedError, match=f"inside the window from {midnight}"):
+        client.snapshot(table, min_window=noon)
+    command("table", "retain", table, "off", "--window-length=0")
+    with warnings.catch_warnings(action="error"):
+        client.snapshot(table, min_window=noon + 1).close()
 
 
 def test_a_range_that_starts_inside_a_window_is_refused(

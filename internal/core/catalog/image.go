@@ -22,8 +22,7 @@ func (t *Table) ImageFor(filter *tampv1.ListFilesRequest) *Image {
 	if t.image != nil {
 		return t.image
 	}
-	cells, _ := t.cellsAroundStart(filter)
-	runs, whole := t.runs.FrozenIn(t.Widened(cells))
+	runs, whole := t.runs.FrozenIn(t.Widened(t.cellsAroundStart(filter)))
 	image := t.imageWith(runs)
 	if whole {
 		t.image = image

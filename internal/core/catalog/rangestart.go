@@ -19,6 +19,9 @@ const (
 	hourSeconds   = 60 * minuteSeconds
 	daySeconds    = 24 * hourSeconds
 	weekSeconds   = 7 * daySeconds
+
+	// A check looks this many windows, or days, before a start.
+	nearbyWindows = 8
 )
 
 // windowSeconds is the length that the table declares of its windows, or 0.
@@ -26,18 +29,33 @@ func (t *tableState) windowSeconds() int64 {
 	return cmp.Or(t.cached.windowSeconds, int64(t.UntiedWindowSeconds()))
 }
 
-// cellsAroundStart returns the cells of a listing, and those before it that show whether it starts inside a window.
-// The second result is false if it cannot.
-func (t *tableState) cellsAroundStart(filter *tampv1.ListFilesRequest) (*tampv1.Cells, bool) {
-	cells := cellsOf(filter)
-	start, end := runstore.WindowsOf(cells)
+// mayStartInside reports whether a listing's range can start inside a window.
+func (t *tableState) mayStartInside(filter *tampv1.ListFilesRequest) bool {
+	start, end := runstore.WindowsOf(cellsOf(filter))
 	namedByEnd := t.retention != nil && t.windowSeconds() == 0
 	// One window is asked for by its name, which only a tie shows to be impossible.
-	if start > end || start == end && t.cached.windowSeconds == 0 || namedByEnd || (Cell{Window: start}).Untimed() != 0 {
-		return cells, false
+	return (start < end || start == end && t.cached.windowSeconds != 0) && !namedByEnd && (Cell{Window: start}).Untimed() == 0
+}
+
+// cellsAroundStart returns the cells of a listing, and those before it that show whether it starts inside a window.
+func (t *tableState) cellsAroundStart(filter *tampv1.ListFilesRequest) *tampv1.Cells {
+	switch {
+	case !t.mayStartInside(filter):
+		return cellsOf(filter)
+	case t.windowSeconds() == 0:
+		return cellsFrom(filter, undeclaredLookBack)
 	}
-	cells.MinWindow = new(start - 8*max(daySeconds, cmp.Or(t.windowSeconds(), 2*daySeconds)))
-	return cells, true
+	return t.cellsNearStart(filter)
+}
+
+func (t *tableState) cellsNearStart(filter *tampv1.ListFilesRequest) *tampv1.Cells {
+	return cellsFrom(filter, nearbyWindows*max(daySeconds, t.windowSeconds()))
+}
+
+func cellsFrom(filter *tampv1.ListFilesRequest, lookBack int64) *tampv1.Cells {
+	cells := cellsOf(filter)
+	cells.MinWindow = new(filter.GetMinWindow() - lookBack)
+	return cells
 }
 
 // CheckRangeStart refuses a range of windows that starts inside one that has rows, or that cuts a joined cell unawares.
@@ -51,14 +69,15 @@ func (im *Image) CheckRangeStart(filter *tampv1.ListFilesRequest) error {
 	if err := im.checkJoinedCells(filter); err != nil {
 		return err
 	}
-	around, may := im.cellsAroundStart(filter)
-	if !may {
+	if !im.mayStartInside(filter) {
 		return nil
 	}
 	start := filter.GetMinWindow()
-	before, length := im.windowBefore(start, around)
-	if (length == 0 || before <= start-length) && im.windowSeconds() == 0 {
-		before, length = im.stepBefore(start, around)
+	before, length := im.windowBefore(start, im.cellsNearStart(filter))
+	if length == 0 || before <= start-length {
+		if d := im.doubtOf(filter); d != nil && !im.joinsToAtMost(d.gap) {
+			before, length = d.before, d.calendarLength()
+		}
 	}
 	if length == 0 || before <= start-length {
 		return nil
@@ -100,38 +119,6 @@ func (im *Image) windowBefore(time int64, cells *tampv1.Cells) (before, length i
 		return before, 0
 	}
 	return before, length
-}
-
-// stepBefore is windowBefore for the other lengths that an undeclared table may have, which take more evidence: windows
-// that are all whole weeks apart, or all on one grid with at least two gaps of one step.
-func (im *Image) stepBefore(time int64, cells *tampv1.Cells) (before, length int64) {
-	windows, first, onGrid := map[int64]bool{}, int64(0), false
-	before = math.MinInt64
-	im.runsIn(cells, func(run *Run) bool {
-		if len(windows) == 0 {
-			first = run.Window
-		}
-		if windows[run.Window], length = true, gcd(length, run.Window-first); run.Window < time {
-			before = max(before, run.Window)
-		}
-		onGrid = run.Window == time || length != 0 && (time-first)%length == 0
-		return !onGrid
-	})
-	steps := 0
-	for window := range windows {
-		if windows[window+length] {
-			steps++
-		}
-	}
-	switch {
-	case onGrid, length == 0, im.joinsToAtMost(length):
-		return before, 0
-	case steps >= 2:
-		return before, length
-	case length%weekSeconds == 0:
-		return before, weekSeconds
-	}
-	return before, 0
 }
 
 func gcd(a, b int64) int64 {

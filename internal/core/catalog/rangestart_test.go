@@ -3,8 +3,10 @@ package catalog
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/quarrystone/tamp/internal/proof/known"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -18,6 +20,8 @@ func TestARangeThatStartsInsideAWindowIsRefused(t *testing.T) {
 		retention     string
 		windows       []int64 // From midnight.
 		start, inside int64
+		// The windows fit a table for which the start is sound too, and are no unit of the calendar.
+		doubted bool
 	}{
 		"hours":                          {windows: []int64{10 * hour, 11 * hour}, start: 10*hour + 1, inside: 10 * hour},
 		"one hour":                       {windows: []int64{10 * hour}, start: 11*hour - 1, inside: 10 * hour},
@@ -34,9 +38,14 @@ func TestARangeThatStartsInsideAWindowIsRefused(t *testing.T) {
 		"weeks":                          {windows: []int64{-4 * day, 3 * day}, start: 0, inside: -4 * day},
 		"the latest week":                {windows: []int64{-13 * day, -6 * day}, start: 0, inside: -6 * day},
 		"the start of a week":            {windows: []int64{-14 * day, -7 * day}, start: 0, inside: accepted},
-		"six hours":                      {windows: []int64{0, 6 * hour, 12 * hour}, start: 15 * hour, inside: 12 * hour},
-		"days of another zone":           {windows: []int64{-43 * hour, -19 * hour, 5 * hour}, start: 0, inside: -19 * hour},
-		"ten seconds":                    {windows: []int64{10, 20, 30}, start: 25, inside: 20},
+		"six hours":                      {windows: []int64{0, 6 * hour, 12 * hour}, start: 15 * hour, inside: 12 * hour, doubted: true},
+		"days of another zone":           {windows: []int64{-43 * hour, -19 * hour, 5 * hour}, start: 0, inside: -19 * hour, doubted: true},
+		"ten seconds":                    {windows: []int64{10, 20, 30}, start: 25, inside: 20, doubted: true},
+		"a first day":                    {windows: []int64{0}, start: 12 * hour, inside: 0, doubted: true},
+		"months":                         {windows: []int64{-38 * day, -7 * day}, start: 20 * day, inside: -7 * day},
+		"the start of a month":           {windows: []int64{-38 * day, -7 * day}, start: 24 * day, inside: accepted},
+		"evenly spaced hours":            {windows: []int64{0, 5 * hour, 10 * hour}, start: hour, inside: accepted},
+		"days, lately a week apart":      {windows: []int64{-100 * day, -11 * day, -4 * day}, start: 0, inside: accepted},
 		"days with gaps":                 {windows: []int64{-7 * day, -2 * day}, start: 0, inside: accepted},
 		"declared weeks":                 {retention: "window_seconds: 604800", windows: []int64{-4 * day, 3 * day}, start: 0, inside: -4 * day},
 		"shorter than they are declared": {retention: "window_seconds: 86400", windows: []int64{hour, 2 * hour}, start: 3 * hour, inside: accepted},
@@ -44,17 +53,17 @@ func TestARangeThatStartsInsideAWindowIsRefused(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := New(0, 1, nil)
-			applyLines(t, c, `create_table {spec {name: "t" format: "f"}}`, "take_block {count: 20}")
-			for i, window := range test.windows {
-				applyLines(t, c, fmt.Sprintf(`commit {#%d@0 runs {window: %d file(%[1]d, a, 1, a, z)}}`, 2+i, midnight+window))
-			}
+			c := withWindows(t, midnight, test.windows)
 			if test.retention != "" {
 				applyLines(t, c, fmt.Sprintf(`alter_table {table: "t" id: 64 retention {seconds: 1 cutoff: 1 %s}}`, test.retention))
 			}
 			filter := &tampv1.ListFilesRequest{MinWindow: new(midnight + test.start)}
 			err := c.Table("t").ImageFor(filter).CheckRangeStart(filter)
-			if want := fmt.Sprint("inside the window from ", midnight+test.inside); test.inside != accepted && (err == nil || !strings.Contains(err.Error(), want)) {
+			if test.doubted {
+				if doubt := c.Table("t").ImageFor(filter).DoubtOfRangeStart(filter); err != nil || !strings.Contains(doubt, fmt.Sprint(midnight+test.inside)) {
+					t.Errorf("got %v, and the doubt %q", err, doubt)
+				}
+			} else if want := fmt.Sprint("inside the window from ", midnight+test.inside); test.inside != accepted && (err == nil || !strings.Contains(err.Error(), want)) {
 				t.Errorf("got %v, want %q", err, want)
 			} else if test.inside == accepted && err != nil {
 				t.Error(err)
@@ -63,15 +72,13 @@ func TestARangeThatStartsInsideAWindowIsRefused(t *testing.T) {
 	}
 }
 
-func TestKnownBugARangeMayStartInsideAWindowWhoseLengthNothingShows(t *testing.T) {
-	const firstDay = 1_799_366_400
+func withWindows(t *testing.T, from int64, windows []int64) *Catalog {
 	c := New(0, 1, nil)
-	applyLines(t, c, `create_table {spec {name: "t" format: "f"}}`, "take_block {count: 1}", fmt.Sprintf(`commit {#2@0 runs {window: %d file(2, a, 1, a, z)}}`, firstDay))
-	var wrong error
-	if noon := (&tampv1.ListFilesRequest{MinWindow: new(int64(firstDay + daySeconds/2))}); c.Table("t").ImageFor(noon).CheckRangeStart(noon) == nil {
-		wrong = errors.New("a listing from noon leaves out a table's only day")
+	applyLines(t, c, `create_table {spec {name: "t" format: "f"}}`, "take_block {count: 20}")
+	for i, window := range windows {
+		applyLines(t, c, fmt.Sprintf(`commit {#%d@0 runs {window: %d file(%[1]d, a, 1, a, z)}}`, 2+i, from+window))
 	}
-	known.Bug(t, wrong)
+	return c
 }
 
 func TestTheStartsOfJoinedWindowsShowNoLength(t *testing.T) {
@@ -88,13 +95,91 @@ func TestTheStartsOfJoinedWindowsShowNoLength(t *testing.T) {
 	}
 }
 
-func TestKnownBugEvenlySpacedHoursPassForLongerWindows(t *testing.T) {
-	const midnight = 1_799_366_400
-	c := New(0, 1, nil)
-	applyLines(t, c, `create_table {spec {name: "t" format: "f"}}`, "take_block {count: 3}")
-	for i := range 3 {
-		applyLines(t, c, fmt.Sprintf(`commit {#%d@0 runs {window: %d file(%[1]d, a, 1, a, z)}}`, 2+i, midnight+i*5*hourSeconds))
+// A windowGrid gives the start of a table's nth window.
+type windowGrid func(n int) int64
+
+func evenGrid(length, offset int64) windowGrid {
+	return func(n int) int64 { return 1_799_366_400 + offset + int64(n)*length }
+}
+
+func monthlyGrid(months int) windowGrid {
+	return func(n int) int64 { return time.Date(2010, time.Month(1+n*months), 1, 0, 0, 0, 0, time.UTC).Unix() }
+}
+
+func judgeStart(c *Catalog, start int64) (doubt string, err error) {
+	filter := &tampv1.ListFilesRequest{MinWindow: &start}
+	image := c.Table("t").ImageFor(filter)
+	return image.DoubtOfRangeStart(filter), image.CheckRangeStart(filter)
+}
+
+// eachSparseTable calls visit with tables that have some of a grid's first 12 windows, and the numbers of those.
+func eachSparseTable(t *testing.T, grid windowGrid, visit func(c *Catalog, numbers []int)) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 60 {
+		numbers, windows := random.Perm(12)[:1+random.IntN(5)], []int64(nil)
+		for _, n := range numbers {
+			windows = append(windows, grid(n))
+		}
+		visit(withWindows(t, 0, windows), numbers)
 	}
-	hour := &tampv1.ListFilesRequest{MinWindow: new(int64(midnight + hourSeconds))}
-	known.Bug(t, c.Table("t").ImageFor(hour).CheckRangeStart(hour))
+}
+
+func TestNoStartInsideAnUndeclaredWindowPassesInSilence(t *testing.T) {
+	t.Parallel()
+	grids := []windowGrid{monthlyGrid(1), monthlyGrid(3), monthlyGrid(12)}
+	for _, length := range []int64{10, 420, hourSeconds, 6 * hourSeconds, daySeconds, 3 * daySeconds, weekSeconds, 30 * daySeconds} {
+		grids = append(grids, evenGrid(length, 0), evenGrid(length, 5*hourSeconds))
+	}
+	for i, grid := range grids {
+		eachSparseTable(t, grid, func(c *Catalog, numbers []int) {
+			for _, n := range numbers {
+				for _, start := range []int64{grid(n) + 1, (grid(n) + grid(n+1)) / 2, max(grid(n)+1, grid(n+1)-daySeconds), grid(n+1) - 1} {
+					if doubt, err := judgeStart(c, start); !strings.Contains(fmt.Sprint(doubt, err), fmt.Sprint(grid(n))) {
+						t.Fatalf("with windows %v of grid %d, a start %d s into window %d gives %q and %v", numbers, i, start-grid(n), n, doubt, err)
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestNoStartOfAnHourIsRefusedHoweverFewHaveRows(t *testing.T) {
+	t.Parallel()
+	grid := evenGrid(hourSeconds, 0)
+	eachSparseTable(t, grid, func(c *Catalog, numbers []int) {
+		for n := range 24 {
+			if _, err := judgeStart(c, grid(n)); err != nil {
+				t.Fatalf("with the hours %v: %v", numbers, err)
+			}
+		}
+	})
+}
+
+func TestTwoWindowsInARowLeaveNoDoubtOfTheOthersStarts(t *testing.T) {
+	t.Parallel()
+	for _, length := range []int64{10, hourSeconds, 6 * hourSeconds, daySeconds, weekSeconds} {
+		grid := evenGrid(length, 0)
+		c := withWindows(t, 0, []int64{grid(0), grid(1), grid(20)})
+		for n := range 40 {
+			if doubt, err := judgeStart(c, grid(n)); doubt != "" || err != nil {
+				t.Errorf("the start of window %d, of %d s, gives %q and %v", n, length, doubt, err)
+			}
+		}
+	}
+}
+
+// Its catalog is that of a table of hours, which a listing from noon must leave out.
+func TestKnownBugARangeMayStartInsideAWindowWhoseLengthNothingShows(t *testing.T) {
+	const firstDay = 1_799_366_400
+	var wrong error
+	if _, err := judgeStart(withWindows(t, firstDay, []int64{0}), firstDay+daySeconds/2); err == nil {
+		wrong = errors.New("a listing from noon leaves out a table's only day")
+	}
+	known.Bug(t, wrong)
+}
+
+func TestKnownBugDaysThatAreAllAWeekApartPassForWeeks(t *testing.T) {
+	const firstDay = 1_799_366_400
+	_, err := judgeStart(withWindows(t, firstDay, []int64{0, weekSeconds}), firstDay+daySeconds)
+	known.Bug(t, err)
 }

@@ -42,9 +42,13 @@ func (c *Catalog) setRetention(t *Table, r *tampv1.Retention) {
 // That search also finds the new lowest.
 func (c *Catalog) retain(t *Table, r *tampv1.Retention) {
 	c.touch(t)
+	length := r.GetWindowSeconds()
+	if t.cached.windowSeconds == 0 {
+		length = cmp.Or(length, t.UntiedWindowSeconds())
+	}
 	c.setRetention(t, r)
 	if t.unretainedWindowSeconds = 0; t.retention == nil && c.Level() >= wire.Level4 {
-		t.unretainedWindowSeconds = r.GetWindowSeconds()
+		t.unretainedWindowSeconds = length
 	}
 	if t.retention == nil || r.GetCutoff() == math.MinInt64 || (t.cutoff() <= t.lowestWindow && !t.Tidying()) {
 		return

@@ -140,7 +140,7 @@ func (s *Service) sendListing(head *tampv1.Listing, update catalog.Update, filte
 	if update.Pruner, err = prunerOf(head.Table.GetSpec(), filter); err != nil {
 		return err
 	}
-	head.Condition = update.Pruner.Condition()
+	head.Condition, head.Doubt = update.Pruner.Condition(), update.DoubtOfRangeStart(filter)
 	if update.Cursor != (catalog.Cursor{}) {
 		head.Cursor = update.Cursor.String()
 	}

@@ -734,7 +734,8 @@ type Retention struct {
 	// Windows below this are dropped, and writes to them are invalid. Whoever sets retention gives the
 	// first cutoff: the time now, less seconds and window_seconds. The shard's leader then moves it on.
 	Cutoff int64 `protobuf:"varint,2,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
-	// How long a window is, if it is named by its start. The period then counts from the window's end. It may be given with the retention off.
+	// How long a window is, if it is named by its start. The period then counts from the window's end. It may be given with the retention off,
+	// where 0 keeps the length that the table has, and 1 says that no range can start inside a window.
 	WindowSeconds uint64 `protobuf:"varint,3,opt,name=window_seconds,json=windowSeconds,proto3" json:"window_seconds,omitempty"`
 	// The cutoff stands still. A restore or an override sets this, since it may bring back a retention that had been
 	// lengthened or turned off. Setting the retention again resumes it.

@@ -776,7 +776,9 @@ type Listing struct {
 	// In the first part of the listing of a past time: that time, in UTC.
 	At string `protobuf:"bytes,122,opt,name=at,proto3" json:"at,omitempty"`
 	// In the first part: the request's filter, for the reader to apply to the rows.
-	Condition     *Condition `protobuf:"bytes,400,opt,name=condition,proto3" json:"condition,omitempty"`
+	Condition *Condition `protobuf:"bytes,400,opt,name=condition,proto3" json:"condition,omitempty"`
+	// In the first part, if the table declares no length of windows: names a window that is left out, though the range may start inside it.
+	Doubt         string `protobuf:"bytes,401,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -886,6 +888,13 @@ func (x *Listing) GetCondition() *Condition {
 		return x.Condition
 	}
 	return nil
+}
+
+func (x *Listing) GetDoubt() string {
+	if x != nil {
+		return x.Doubt
+	}
+	return ""
 }
 
 // The runs of one cell from one position to another, both included.
@@ -2563,7 +2572,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\n" +
 	"\b_min_keyB\n" +
 	"\n" +
-	"\b_max_key\"\x91\x03\n" +
+	"\b_max_key\"\xa8\x03\n" +
 	"\aListing\x12$\n" +
 	"\x05table\x18\x01 \x01(\v2\x0e.tamp.v1.TableR\x05table\x12 \n" +
 	"\x04runs\x18\x02 \x03(\v2\f.tamp.v1.RunR\x04runs\x12\x16\n" +
@@ -2575,7 +2584,8 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x06backup\x18x \x01(\tR\x06backup\x12$\n" +
 	"\x05store\x18y \x01(\v2\x0e.tamp.v1.StoreR\x05store\x12\x0e\n" +
 	"\x02at\x18z \x01(\tR\x02at\x121\n" +
-	"\tcondition\x18\x90\x03 \x01(\v2\x12.tamp.v1.ConditionR\tcondition\"f\n" +
+	"\tcondition\x18\x90\x03 \x01(\v2\x12.tamp.v1.ConditionR\tcondition\x12\x15\n" +
+	"\x05doubt\x18\x91\x03 \x01(\tR\x05doubt\"f\n" +
 	"\x04Span\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x16\n" +
 	"\x06window\x18\x02 \x01(\x03R\x06window\x12\x14\n" +

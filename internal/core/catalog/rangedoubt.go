@@ -1,0 +1,111 @@
+package catalog
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// If a table declares no length, all that its windows prove is that they are no longer than the shortest gap between two.
+// A start that this does not clear may be sound or not, and nothing in the catalog can tell. It is refused if the
+// windows are units of the calendar, and otherwise answered with a doubt. See journal/cells-that-lose-rows.md.
+
+// Two windows of a year fit in this.
+const undeclaredLookBack = 2 * 366 * daySeconds
+
+// A doubt is a window before a range that may reach into it.
+type doubt struct {
+	before int64
+	// All that were seen, in order, and the shortest gap between two.
+	windows []int64
+	gap     int64
+}
+
+// DoubtOfRangeStart says which window a listing leaves out though it may have rows of the range, or returns "".
+func (im *Image) DoubtOfRangeStart(filter *tampv1.ListFilesRequest) string {
+	d := im.doubtOf(filter)
+	if d == nil {
+		return ""
+	}
+	return fmt.Sprintf(`table %q does not say how long its windows are, so the range may start inside window %d, whose rows are left out. `+
+		`Start there, or give the length with "tamp table retain --window-length"`, im.spec.GetName(), d.before)
+}
+
+// doubtOf looks far back only if the nearby windows neither clear the start nor are short, and so many.
+func (im *Image) doubtOf(filter *tampv1.ListFilesRequest) *doubt {
+	if !im.mayStartInside(filter) || im.windowSeconds() != 0 {
+		return nil
+	}
+	start := filter.GetMinWindow()
+	d := im.doubtWithin(filter, nearbyWindows*daySeconds, 0)
+	if d != nil && (d.before == math.MinInt64 || d.gap > hourSeconds) {
+		d = im.doubtWithin(filter, undeclaredLookBack, start-max(d.before, start-nearbyWindows*daySeconds))
+	}
+	if d == nil || d.before == math.MinInt64 {
+		return nil
+	}
+	return d
+}
+
+// doubtWithin returns nil once the windows clear a start. None is known to begin less than clearance before it.
+// The doubt's window is math.MinInt64 if there is none in the look back.
+func (im *Image) doubtWithin(filter *tampv1.ListFilesRequest, lookBack, clearance int64) *doubt {
+	start, seen, cleared := filter.GetMinWindow(), map[int64]bool{}, false
+	before, last := Cell{Window: math.MinInt64}, int64(0)
+	im.runsIn(cellsFrom(filter, lookBack), func(run *Run) bool {
+		if gap := run.Window - last; len(seen) > 0 && 0 < gap && gap <= undeclaredLookBack {
+			cleared = longestBeside(gap) <= clearance || longestBeside(gap) == gap && (start-last)%gap == 0
+		}
+		if last, seen[run.Window] = run.Window, true; before.Window < last && last < start {
+			before = run.Cell
+		}
+		cleared = cleared || last == start
+		return !cleared
+	})
+	if cleared {
+		return nil
+	}
+	d := &doubt{before: before.Window, windows: slices.Sorted(maps.Keys(seen)), gap: undeclaredLookBack / 2}
+	for i := 1; i < len(d.windows); i++ {
+		d.gap = min(d.gap, d.windows[i]-d.windows[i-1])
+	}
+	if d.before != math.MinInt64 && (start-d.before >= longestBeside(d.gap) || im.IsJoined(before)) {
+		return nil
+	}
+	return d
+}
+
+// longestBeside returns how long a table's other windows can be if one has a length. Months, quarters and years
+// differ by up to three days, and a change of the clocks takes an hour from a day or a week.
+func longestBeside(length int64) int64 {
+	switch {
+	case length >= 28*daySeconds-hourSeconds:
+		return length + 3*daySeconds + 2*hourSeconds
+	case length%daySeconds == daySeconds-hourSeconds:
+		return length + 2*hourSeconds
+	}
+	return length
+}
+
+// calendarLength returns the length of the doubted window if the table's are weeks or months of UTC, and otherwise 0.
+func (d *doubt) calendarLength() int64 {
+	weeks, months := d.gap == weekSeconds, d.gap <= 31*daySeconds
+	for _, window := range d.windows {
+		if window%daySeconds != 0 {
+			return 0
+		}
+		weeks = weeks && (window-d.before)%weekSeconds == 0
+		months = months && time.Unix(window, 0).UTC().Day() == 1
+	}
+	switch {
+	case weeks:
+		return weekSeconds
+	case months:
+		return time.Unix(d.before, 0).UTC().AddDate(0, 1, 0).Unix() - d.before
+	}
+	return 0
+}
