@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/core/fileset"
@@ -81,8 +82,9 @@ func (s *Sweep) Orphans(paths []string) []string {
 			tables[n.Table] = s.images[n.Table]
 		}
 	}
-	for id, image := range tables {
-		for from, name := range image.known {
+	// The order of these reads decides what stays in the cache, and a simulation must repeat.
+	for _, id := range slices.Sorted(maps.Keys(tables)) {
+		for from, name := range tables[id].known {
 			delete(candidates, key{id, from, name})
 		}
 	}

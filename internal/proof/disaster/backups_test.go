@@ -1,17 +1,23 @@
 package disaster
 
 import (
+	"bytes"
+	"io"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/chores/chain"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/dev/local"
 	"github.com/quarrystone/tamp/internal/dev/store/storetest"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -188,35 +194,60 @@ func TestAnExportThatListsALaterVersionThanItMarkedSettlesThatToo(t *testing.T) 
 	r := start(t, local.Config{Nodes: 1, Shards: 2, Settings: &tampv1.Settings{ShipEveryMs: 60_000}})
 	table := r.createTable(tableIn(1))
 	r.write(table, 1, 2)
-	folder := "/chain/" + r.tamp("backup", "create")[:16] + "/1/"
+	id, err := strconv.ParseUint(r.tamp("backup", "create")[:16], 16, 64)
+	must(t, err)
+	folder := chain.Folder{Env: chores.Machine{}, Store: r.store.Store, Root: "tamp", ID: id, Shard: 1}
 	r.tamp("pause", table, "--deleting")
-	// The mark's link is on its way while a worker merges the table, and is the last that the store takes.
-	var links atomic.Int32
+	// The mark's link is unanswered while a worker merges the table, and is the last that the store takes. Only its
+	// contents tell it from the pause's link, which may arrive after the mark was set.
+	var marked atomic.Bool
 	merged := make(chan struct{})
 	r.store.watch(func(req *http.Request) bool {
-		if req.Method != http.MethodPut || !strings.Contains(req.URL.Path, folder) {
+		_, name, found := strings.Cut(req.URL.Path, folder.Prefix())
+		if req.Method != http.MethodPut || !found {
 			return false
 		}
-		if shown, _ := r.run("", "table", "show", table); !strings.Contains(shown, "and exported") {
-			return false
+		if marked.Load() || !chain.Name(name).Valid() || req.ContentLength == 0 {
+			return marked.Load()
 		}
-		if links.Add(1) == 1 {
+		hasMark, err := storeAndLookForMark(folder, chain.Name(name), req)
+		if err != nil && req.Context().Err() == nil {
+			t.Error(err)
+		}
+		if hasMark {
+			marked.Store(true)
 			<-merged
-			return false
 		}
-		return true
+		return false
 	})
 	exported := make(chan error, 1)
 	go func() {
 		_, err := r.run("", "export", table, "--timeout", "8s")
 		exported <- err
 	}()
-	r.await("the mark's link", func() bool { return links.Load() > 0 })
+	r.await("the mark's link", marked.Load)
 	r.merge(table)
 	close(merged)
 	if err := <-exported; err == nil || !strings.Contains(err.Error(), "the manifest is incomplete") {
 		t.Errorf("the export gave %v", err)
 	}
+}
+
+// storeAndLookForMark stores the link that a request puts, and reports whether it marks a table as exported.
+func storeAndLookForMark(folder chain.Folder, name chain.Name, req *http.Request) (bool, error) {
+	body, err := io.ReadAll(req.Body)
+	if err != nil {
+		return false, err
+	}
+	req.Body = io.NopCloser(bytes.NewReader(body))
+	if err := folder.Store.Put(req.Context(), folder.Prefix()+string(name), bytes.NewReader(body), int64(len(body))); err != nil {
+		return false, err
+	}
+	_, entries, err := folder.Entries(req.Context(), name)
+	return slices.ContainsFunc(entries, func(data []byte) bool {
+		entry, _ := wire.DecodeEntry(data)
+		return slices.ContainsFunc(entry.GetCommands(), func(c *wire.Command) bool { return c.GetAlterTable().GetExported() })
+	}), err
 }
 
 func TestCommandsSayUntilWhenBackupsKeepRemovedRows(t *testing.T) {
