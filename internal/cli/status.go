@@ -34,7 +34,7 @@ type statusCmd struct {
 }
 
 func (*statusCmd) Help() string {
-	return "It needs no quorum. The exit status is 1 unless some node is ready to serve every shard."
+	return "It needs no quorum. The exit status is 1 unless some node is ready to serve every shard, and each has a sound replica."
 }
 
 func (c *statusCmd) Run(ctx context.Context, out *console) error {

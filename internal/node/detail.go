@@ -67,14 +67,15 @@ func (n *Node) Detail(ctx context.Context, table string, pools ...string) *tampv
 type rates []sample
 
 type sample struct {
-	at            time.Duration
-	shardTime     time.Duration
-	jobs, backlog float64
+	at                    time.Duration
+	shardTime             time.Duration
+	jobs, merged, backlog float64
 }
 
 // measure fills in a status's rates.
 func (r *rates) measure(now time.Duration, s *tampv1.ShardStatus) {
-	latest := sample{now, time.Duration(s.TimeMs) * time.Millisecond, float64(s.CommittedJobs), float64(s.BacklogRuns)}
+	merging := float64(s.BacklogRuns) - float64(s.RestingBacklogRuns)
+	latest := sample{now, time.Duration(s.TimeMs) * time.Millisecond, float64(s.CommittedJobs), float64(s.MergedRuns), max(0, merging)}
 	if s.Leader == 0 && len(*r) == 0 || s.Replaying {
 		*r = nil // Replaying a log is no rate.
 		return
@@ -91,6 +92,8 @@ func (r *rates) measure(now time.Duration, s *tampv1.ShardStatus) {
 	}
 	if oldest := (*r)[0]; now-oldest.at >= sampleEvery {
 		seconds := (now - oldest.at).Seconds()
-		s.JobsPerSecond, s.DrainPerSecond = max(0, latest.jobs-oldest.jobs)/seconds, (oldest.backlog-latest.backlog)/seconds
+		// Runs also leave the backlog when they are dropped, paused or set apart.
+		fall := min(oldest.backlog-latest.backlog, max(0, latest.merged-oldest.merged))
+		s.JobsPerSecond, s.DrainPerSecond = max(0, latest.jobs-oldest.jobs)/seconds, fall/seconds
 	}
 }

@@ -61,6 +61,7 @@ type Catalog struct {
 	lastJob                JobID
 	starts                 *wire.Starts // Replaced, never changed.
 	totals                 *wire.Totals
+	mergedRuns             uint64
 	// The highest id among the dropped tables that are forgotten.
 	forgottenTable TableID
 	divergence     *wire.Divergence // Replaced, never changed.

@@ -47,6 +47,9 @@ func (c *Catalog) commit(owner uint64, result *wire.Result) *wire.Outcome {
 	return nil
 }
 
+// MergedRuns counts the runs that jobs have taken from the backlog since this copy was loaded. It is no part of the state.
+func (c *Catalog) MergedRuns() uint64 { return c.mergedRuns }
+
 func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from Origin) *wire.Outcome {
 	j, t, packed := l.job, l.table, req.Runs
 	if Blocked(c.Settings(), j.build) {
@@ -81,7 +84,9 @@ func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from Origin) *wire.O
 			markHidingDeleted(j.inputs, files, req.Drops.Overwritten > 0)
 		}
 	}
+	backlog := t.Backlog()
 	c.replaceInputs(j, in, files, from)
+	c.mergedRuns += backlog - min(backlog, t.Backlog())
 	c.totals.RetiredFiles += in.files - min(in.files, out.files)
 	c.totals.MergedBytes += out.bytes
 	t.mergedBytes += out.bytes

@@ -25,6 +25,8 @@ type worker struct {
 	heardAt        time.Duration
 	idle, mostIdle uint32
 	jobs           uint64
+	// Its last waiting poll was cut off, so its slots are gone and not busy.
+	left bool
 }
 
 // workerOf notes a poll. A session remembers its worker, so that its pings show a busy worker to be alive.
@@ -40,7 +42,7 @@ func (d *Door) workerOf(s *Session, poll *tampv1.PollRequest) *worker {
 		}
 		s.worker = w
 	}
-	w.poll, w.heardAt = poll, d.now
+	w.poll, w.heardAt, w.left = poll, d.now, false
 	w.idle++
 	w.mostIdle = max(w.mostIdle, w.idle)
 	return w
@@ -65,7 +67,7 @@ func (d *Door) forgetWorkers() {
 func (d *Door) Detail(now time.Duration) *tampv1.NodeDetail {
 	detail := &tampv1.NodeDetail{CommitSeconds: d.commitTimes.Message()}
 	for _, w := range d.workers {
-		if now-w.heardAt > forgetWorkerAfter {
+		if w.left || now-w.heardAt > forgetWorkerAfter {
 			continue
 		}
 		detail.Workers = append(detail.Workers, &tampv1.Worker{

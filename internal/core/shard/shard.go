@@ -205,7 +205,7 @@ func (s *Shard) Status() *tampv1.ShardStatus {
 	status := &tampv1.ShardStatus{
 		State: r.State, Leader: r.Leader, Term: r.Term, AppliedIndex: r.Applied, Seat: r.Seat, SeatEpoch: r.Epoch, FinishedGrowth: r.FinishedGrowth,
 		WaitingFor: r.WaitingFor, Recovery: r.Recovery, Syncs: r.Syncs, Snapshots: r.Snapshots, Damaged: r.Damaged, Unmended: describeUnmended(r),
-		AppliedEntries: s.appliedEntries, AppliedCommands: s.appliedCommands, ThrottledCalls: s.throttledCalls,
+		AppliedEntries: s.appliedEntries, AppliedCommands: s.appliedCommands, ThrottledCalls: s.throttledCalls, MergedRuns: s.catalog.MergedRuns(),
 	}
 	s.catalog.Describe(status)
 	status.ColdReads, status.StalledReads = s.catalog.Pager().Counts()

@@ -97,6 +97,7 @@ func (s *Service) Overview(ctx context.Context, req *tampv1.OverviewRequest) (*t
 	s.watch.history.SteadyDrain(time.Now(), cluster)
 	gathering.Wait()
 	if req.HistoryAfterMs != nil {
+		s.watch.viewed.Store(true)
 		cluster.History = s.watch.history.After(placement, *req.HistoryAfterMs)
 	}
 	if prefix != "" {

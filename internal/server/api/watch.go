@@ -16,7 +16,7 @@ import (
 const (
 	// The store is asked one question this often, and has this long to answer.
 	storeProbeEvery = 5 * time.Second
-	// While all is well, only one in so many is asked. Shard 0's links notice an outage sooner.
+	// While all is well and nobody looks, only one in so many is asked. Shard 0's links notice an outage sooner.
 	calmProbes = 6
 	// One slow answer is no outage.
 	storeFailuresToWarn = 2
@@ -28,6 +28,8 @@ type watch struct {
 	startedMs atomic.Uint64
 	// storeTrouble is nil while the store answers.
 	storeTrouble atomic.Pointer[string]
+	// viewed is set by each request of the dashboard's.
+	viewed atomic.Bool
 	// settings are the last that the node read. They stand in for those of a replica, if it has none that has caught up.
 	settings atomic.Pointer[tampv1.Settings]
 }
@@ -69,6 +71,11 @@ func (s *Service) takeReadings(ctx context.Context) {
 		if err != nil || ctx.Err() != nil {
 			continue
 		}
+		// A node that was frozen meanwhile has seen another time. The others know what it missed.
+		if time.Since(due) > 2*period {
+			gathered = false
+			continue
+		}
 		// Gathering now, and not only when someone asks, lets the past outlast a restart of each member in turn.
 		if !gathered && cluster.Ready {
 			s.gatherHistory(ctx)
@@ -98,7 +105,7 @@ func (s *Service) probeStore(ctx context.Context) {
 		}
 		settings := cmp.Or(s.node.Settings(), s.watch.settings.Load())
 		troubled := slices.ContainsFunc(s.node.Status().GetShards(), func(shard *tampv1.ShardStatus) bool { return shard.GetChain().GetTrouble() != "" })
-		if settings == nil || n%calmProbes != 0 && failures == 0 && !troubled {
+		if viewed := s.watch.viewed.Swap(false); settings == nil || n%calmProbes != 0 && failures == 0 && !troubled && !viewed {
 			continue
 		}
 		store, err := s.OpenStore(settings.GetStore())

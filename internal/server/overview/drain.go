@@ -27,7 +27,7 @@ func slowDrain(readings []*tampv1.Reading) (perSecond float64, ok bool) {
 	var lastCommitMs uint64
 	later := now
 	for _, r := range slices.Backward(readings[:len(readings)-1]) {
-		if r.BacklogRuns == nil {
+		if r.RunningJobs == nil {
 			continue
 		}
 		// The span runs from one commit to another, since slots that began together end together.
@@ -38,8 +38,8 @@ func slowDrain(readings []*tampv1.Reading) (perSecond float64, ok bool) {
 		if committed > 0 {
 			jobs, lastCommitMs = jobs+committed, max(lastCommitMs, later.UnixMs)
 		}
-		fall := r.GetBacklogRuns() - later.GetBacklogRuns()
-		fallen += max(0, fall)
+		fall := (r.GetBacklogRuns() - r.RestingBacklogRuns) - (later.GetBacklogRuns() - later.RestingBacklogRuns)
+		fallen += max(0, min(fall, later.MergedRuns-r.MergedRuns))
 		if now.UnixMs-r.UnixMs <= recentMs {
 			risen += max(0, -fall)
 		}

@@ -19,10 +19,10 @@ func readingOf(before, now *tampv1.ClusterStatus, elapsed time.Duration) *tampv1
 		return r
 	}
 	t := now.Totals
-	r.BacklogRuns, r.RestingBacklogRuns, r.RunningJobs = new(float64(t.BacklogRuns)), float64(t.RestingBacklogRuns), new(float64(t.RunningJobs))
-	r.JobsPerSecond, r.CommittedJobs = new(t.JobsPerSecond), float64(t.CommittedJobs)
+	r.BacklogRuns, r.RestingBacklogRuns = new(float64(t.BacklogRuns)), float64(t.RestingBacklogRuns)
+	r.JobsPerSecond, r.CommittedJobs, r.MergedRuns = new(t.JobsPerSecond), float64(t.CommittedJobs), float64(t.MergedRuns)
 	if now.UncountedShards == 0 {
-		r.DrainPerSecond = new(t.DrainPerSecond)
+		r.DrainPerSecond, r.RunningJobs = new(t.DrainPerSecond), new(float64(t.RunningJobs))
 	}
 	if old := before.GetTotals(); whole(before) && elapsed > 0 && t.IngestedBytes >= old.IngestedBytes && t.MergedBytes >= old.MergedBytes {
 		r.IngestedBytesPerSecond = new(float64(t.IngestedBytes-old.IngestedBytes) / elapsed.Seconds())

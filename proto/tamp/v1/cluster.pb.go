@@ -822,8 +822,11 @@ type ShardStatus struct {
 	TablesDeletingRows uint64 `protobuf:"varint,350,opt,name=tables_deleting_rows,json=tablesDeletingRows,proto3" json:"tables_deleting_rows,omitempty"`
 	// Over the last 10 s.
 	JobsPerSecond float64 `protobuf:"fixed64,31,opt,name=jobs_per_second,json=jobsPerSecond,proto3" json:"jobs_per_second,omitempty"`
-	// How fast the backlog fell over the last 10 s. Negative if it grew. A cluster's total covers more time if jobs are long.
+	// How fast merges made the backlog fall over the last 10 s, leaving out its resting part. Negative if it grew.
+	// A cluster's total covers more time if jobs are long.
 	DrainPerSecond float64 `protobuf:"fixed64,32,opt,name=drain_per_second,json=drainPerSecond,proto3" json:"drain_per_second,omitempty"`
+	// The runs that jobs have taken from the backlog since this replica's state was loaded.
+	MergedRuns uint64 `protobuf:"varint,460,opt,name=merged_runs,json=mergedRuns,proto3" json:"merged_runs,omitempty"`
 	// The followers that keep up, and so could take over. Only the leader knows.
 	KeepingUp []uint64 `protobuf:"varint,33,rep,packed,name=keeping_up,json=keepingUp,proto3" json:"keeping_up,omitempty"`
 	// The age of the write to disk that is under way.
@@ -1270,6 +1273,13 @@ func (x *ShardStatus) GetJobsPerSecond() float64 {
 func (x *ShardStatus) GetDrainPerSecond() float64 {
 	if x != nil {
 		return x.DrainPerSecond
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetMergedRuns() uint64 {
+	if x != nil {
+		return x.MergedRuns
 	}
 	return 0
 }
@@ -2708,7 +2718,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x05level\x18e \x01(\rR\x05level\"4\n" +
 	"\x06Parent\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
-	"\x06backup\x18\x02 \x01(\tR\x06backup\"\x9a\x14\n" +
+	"\x06backup\x18\x02 \x01(\tR\x06backup\"\xbc\x14\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.tamp.v1.ReplicaStateR\x05state\x12\x16\n" +
@@ -2771,7 +2781,9 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\ffailing_jobs\x18\x1e \x01(\x04R\vfailingJobs\x121\n" +
 	"\x14tables_deleting_rows\x18\xde\x02 \x01(\x04R\x12tablesDeletingRows\x12&\n" +
 	"\x0fjobs_per_second\x18\x1f \x01(\x01R\rjobsPerSecond\x12(\n" +
-	"\x10drain_per_second\x18  \x01(\x01R\x0edrainPerSecond\x12\x1d\n" +
+	"\x10drain_per_second\x18  \x01(\x01R\x0edrainPerSecond\x12 \n" +
+	"\vmerged_runs\x18\xcc\x03 \x01(\x04R\n" +
+	"mergedRuns\x12\x1d\n" +
 	"\n" +
 	"keeping_up\x18! \x03(\x04R\tkeepingUp\x12 \n" +
 	"\fdisk_wait_ms\x18\" \x01(\x04R\n" +

@@ -552,6 +552,13 @@ func (m *ShardStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MergedRuns != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MergedRuns))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.GarbageLagMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GarbageLagMs))
 		i--
@@ -2792,6 +2799,9 @@ func (m *ShardStatus) SizeVT() (n int) {
 	}
 	if m.GarbageLagMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.GarbageLagMs))
+	}
+	if m.MergedRuns != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MergedRuns))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6184,6 +6194,25 @@ func (m *ShardStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.GarbageLagMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 460:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MergedRuns", wireType)
+			}
+			m.MergedRuns = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MergedRuns |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -144,7 +144,7 @@ func (x *History) GetPeriodMs() uint64 {
 type Reading struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	UnixMs uint64                 `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	// These four are unset if a shard had no replica up, and the drain also if one had no leader.
+	// These four are unset if a shard had no replica up, and the drain and the running jobs also if one had no leader.
 	BacklogRuns    *float64 `protobuf:"fixed64,2,opt,name=backlog_runs,json=backlogRuns,proto3,oneof" json:"backlog_runs,omitempty"`
 	DrainPerSecond *float64 `protobuf:"fixed64,3,opt,name=drain_per_second,json=drainPerSecond,proto3,oneof" json:"drain_per_second,omitempty"`
 	JobsPerSecond  *float64 `protobuf:"fixed64,4,opt,name=jobs_per_second,json=jobsPerSecond,proto3,oneof" json:"jobs_per_second,omitempty"`
@@ -153,6 +153,8 @@ type Reading struct {
 	RestingBacklogRuns float64 `protobuf:"fixed64,6,opt,name=resting_backlog_runs,json=restingBacklogRuns,proto3" json:"resting_backlog_runs,omitempty"`
 	// Since init.
 	CommittedJobs float64 `protobuf:"fixed64,13,opt,name=committed_jobs,json=committedJobs,proto3" json:"committed_jobs,omitempty"`
+	// The sum of the shards' merged_runs.
+	MergedRuns float64 `protobuf:"fixed64,20,opt,name=merged_runs,json=mergedRuns,proto3" json:"merged_runs,omitempty"`
 	// The rest cover the time since the reading before. Each is unset if nothing was counted.
 	CommitSeconds          *Spread  `protobuf:"bytes,7,opt,name=commit_seconds,json=commitSeconds,proto3" json:"commit_seconds,omitempty"`
 	StartDelaySeconds      *Spread  `protobuf:"bytes,8,opt,name=start_delay_seconds,json=startDelaySeconds,proto3" json:"start_delay_seconds,omitempty"`
@@ -240,6 +242,13 @@ func (x *Reading) GetRestingBacklogRuns() float64 {
 func (x *Reading) GetCommittedJobs() float64 {
 	if x != nil {
 		return x.CommittedJobs
+	}
+	return 0
+}
+
+func (x *Reading) GetMergedRuns() float64 {
+	if x != nil {
+		return x.MergedRuns
 	}
 	return 0
 }
@@ -503,7 +512,7 @@ const file_proto_tamp_v1_history_proto_rawDesc = "" +
 	"\aHistory\x12,\n" +
 	"\breadings\x18\x01 \x03(\v2\x10.tamp.v1.ReadingR\breadings\x12&\n" +
 	"\x06events\x18\x02 \x03(\v2\x0e.tamp.v1.EventR\x06events\x12\x1b\n" +
-	"\tperiod_ms\x18\x03 \x01(\x04R\bperiodMs\"\x88\x06\n" +
+	"\tperiod_ms\x18\x03 \x01(\x04R\bperiodMs\"\xa9\x06\n" +
 	"\aReading\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x04R\x06unixMs\x12&\n" +
 	"\fbacklog_runs\x18\x02 \x01(\x01H\x00R\vbacklogRuns\x88\x01\x01\x12-\n" +
@@ -511,7 +520,9 @@ const file_proto_tamp_v1_history_proto_rawDesc = "" +
 	"\x0fjobs_per_second\x18\x04 \x01(\x01H\x02R\rjobsPerSecond\x88\x01\x01\x12&\n" +
 	"\frunning_jobs\x18\x05 \x01(\x01H\x03R\vrunningJobs\x88\x01\x01\x120\n" +
 	"\x14resting_backlog_runs\x18\x06 \x01(\x01R\x12restingBacklogRuns\x12%\n" +
-	"\x0ecommitted_jobs\x18\r \x01(\x01R\rcommittedJobs\x126\n" +
+	"\x0ecommitted_jobs\x18\r \x01(\x01R\rcommittedJobs\x12\x1f\n" +
+	"\vmerged_runs\x18\x14 \x01(\x01R\n" +
+	"mergedRuns\x126\n" +
 	"\x0ecommit_seconds\x18\a \x01(\v2\x0f.tamp.v1.SpreadR\rcommitSeconds\x12?\n" +
 	"\x13start_delay_seconds\x18\b \x01(\v2\x0f.tamp.v1.SpreadR\x11startDelaySeconds\x126\n" +
 	"\x0ebatch_commands\x18\t \x01(\v2\x0f.tamp.v1.SpreadR\rbatchCommands\x12>\n" +

@@ -4,13 +4,14 @@ import { bytes, clock, count, plural, rate, seconds } from "./units.js";
 const MIN_SPAN_MS = 30_000;
 // Readings more than this many periods apart are not joined.
 const GAP_PERIODS = 2.5;
+const NO_LEADER = "a shard has no leader";
 
 // Only runs that are merging now count towards the time left.
 function trend({ backlog, resting, drain }) {
   const merging = Math.max(0, backlog - resting);
   const rest = resting > 0 ? `; ${count(backlog - merging)} not merging` : "";
   if (backlog === 0) return "nothing to merge";
-  if (Number.isNaN(drain)) return "a shard has no leader";
+  if (Number.isNaN(drain)) return NO_LEADER;
   if (drain < 0) return `growing by ${rate(-drain)}/s${rest}`;
   if (merging === 0) return "all paused, resting or with no worker";
   return (drain > 0 ? `−${rate(drain)}/s, ${seconds(Math.ceil(merging / drain))} to go` : "steady") + rest;
@@ -29,7 +30,7 @@ const plots = [
   },
   {
     title: "Jobs", about: "Committed jobs, over the last 10 s", idle: "a shard is down",
-    unit: "a second", format: rate, lines: [(s) => s.jobs], note: (s) => `${count(s.running)} running`,
+    unit: "a second", format: rate, lines: [(s) => s.jobs], note: (s) => Number.isNaN(s.running) ? NO_LEADER : `${count(s.running)} running`,
   },
   {
     title: "Bytes merged", about: "Bytes a second that merges and writers committed", idle: "a shard is down",
