@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"google.golang.org/grpc"
 
 	"github.com/quarrystone/tamp/client"
@@ -69,6 +70,7 @@ func ingestText(ctx context.Context, c *client.Client, store *memstore.Store, pr
 		Checksum: new(crc32.Checksum([]byte(text), crc32.MakeTable(crc32.Castagnoli))),
 	}
 	store.SetObject(file.GetPath(), []byte(text))
+	ingest.NoteHash(file.GetPath(), xxhash.Sum64String(text))
 	_, err = ingest.CommitSequence(ctx, producer, sequence, &tampv1.Run{Partition: "eu", Files: []*tampv1.File{file}})
 	return err
 }

@@ -77,7 +77,9 @@ func (c *Client) Flush(ctx context.Context, parts []FlushPart) error {
 			buffer = make([]byte, 0, min(len(parts)-i, 128)*flushPartBytes)
 		}
 		s.encoded, s.patient = buffer, true
-		s.encodeCommit(&tampv1.CommitRequest{Token: p.Ingest.GetToken(), Runs: p.Runs, Producer: p.Producer, Sequence: p.Sequence})
+		s.encodeCommit(&tampv1.CommitRequest{
+			Token: p.Ingest.GetToken(), Runs: p.Runs, Producer: p.Producer, Sequence: p.Sequence, InputsHash: p.Ingest.hashes.of(p.Producer, p.Runs),
+		})
 		buffer = s.encoded[len(s.encoded):]
 		s.answered = func(answer *tampv1.Answer) {
 			s.answer = answer

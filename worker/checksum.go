@@ -9,6 +9,8 @@ import (
 	"hash/crc32"
 	"io"
 
+	"github.com/cespare/xxhash/v2"
+
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -19,6 +21,31 @@ func Checksum(r io.Reader) (uint32, error) {
 	sum := crc32.New(castagnoli)
 	_, err := io.Copy(sum, r)
 	return sum.Sum32(), err
+}
+
+// sums are those of an output's bytes.
+type sums struct {
+	checksum uint32
+	// These are nil but for an ingest whose checksums cannot tell a replay.
+	hash  *xxhash.Digest
+	noter hashNoter
+}
+
+type hashNoter interface {
+	NoteHash(path string, hash uint64)
+}
+
+func (t *Task) newSums() sums {
+	if noter, ok := t.progress.(hashNoter); ok && t.Table.GetFormat() != "parquet" {
+		return sums{hash: xxhash.New(), noter: noter}
+	}
+	return sums{}
+}
+
+func (s *sums) add(p []byte) {
+	if s.checksum = crc32.Update(s.checksum, castagnoli, p); s.hash != nil {
+		_, _ = s.hash.Write(p)
+	}
 }
 
 // A Checksummer is a [Store] that keeps a checksum of each object. It is asked about files whose writers declared none.

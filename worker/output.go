@@ -2,7 +2,6 @@ package worker
 
 import (
 	"context"
-	"hash/crc32"
 	"io"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -14,20 +13,20 @@ type Output struct {
 	task    *Task
 	name    string
 	scratch *Scratch
-	// checksum is taken as the bytes arrive, while they are in the processor's cache.
-	checksum uint32
+	// These are taken as the bytes arrive, while they are in the processor's cache.
+	sums sums
 }
 
 // Create starts an output. Finish it, or Close it to discard it.
 func (t *Task) Create(name string) *Output {
-	return &Output{task: t, name: name, scratch: t.NewScratch()}
+	return &Output{task: t, name: name, scratch: t.NewScratch(), sums: t.newSums()}
 }
 
 // Write implements [io.Writer].
 func (o *Output) Write(p []byte) (int, error) {
 	o.task.Progress()
 	n, err := o.scratch.Write(p)
-	o.checksum = crc32.Update(o.checksum, castagnoli, p[:n])
+	o.sums.add(p[:n])
 	return n, err
 }
 
@@ -40,7 +39,7 @@ func (o *Output) ReadAt(p []byte, offset int64) (int, error) { return o.scratch.
 // Finish uploads and closes the output. It returns a file with its path, size and checksum, for the caller to complete.
 func (o *Output) Finish(ctx context.Context) (*tampv1.File, error) {
 	defer o.Close()
-	return o.task.put(ctx, o.name, io.NewSectionReader(o, 0, o.Size()), o.Size(), o.checksum)
+	return o.task.put(ctx, o.name, io.NewSectionReader(o, 0, o.Size()), o.Size(), o.sums)
 }
 
 // Close frees the output's memory and disk. It may follow Finish.

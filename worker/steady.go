@@ -3,10 +3,11 @@ package worker
 import (
 	"bufio"
 	"errors"
-	"hash/crc32"
 	"io"
 	"sync"
 	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 const steadyBlockBytes = 4 << 10
@@ -18,21 +19,21 @@ var errChanged = errors.New("it changed while it was being read; wait until its 
 type steadyBody struct {
 	source      io.ReaderAt
 	start, size int64
-	blockSums   []uint32
+	blockSums   []uint64
 	changed     atomic.Bool
 }
 
-// newSteadyBody reads size bytes from where body stands, and also returns their checksum.
-func newSteadyBody(body io.ReadSeeker, size int64) (*steadyBody, uint32, error) {
+// newSteadyBody reads size bytes from where body stands, and adds them to some sums.
+func newSteadyBody(body io.ReadSeeker, size int64, to *sums) (*steadyBody, error) {
 	start, err := body.Seek(0, io.SeekCurrent)
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	source, ok := body.(io.ReaderAt)
 	if !ok {
 		source = &seekingReader{body: body}
 	}
-	steady, sum := &steadyBody{source: source, start: start, size: size}, uint32(0)
+	steady := &steadyBody{source: source, start: start, size: size}
 	reader := bufio.NewReaderSize(io.NewSectionReader(source, start, size), int(min(size, 64<<10)))
 	for left := size; left > 0; left -= steadyBlockBytes {
 		block, err := reader.Peek(int(min(left, steadyBlockBytes)))
@@ -40,12 +41,13 @@ func newSteadyBody(body io.ReadSeeker, size int64) (*steadyBody, uint32, error) 
 			err = io.ErrUnexpectedEOF
 		}
 		if err != nil {
-			return nil, 0, err
+			return nil, err
 		}
-		steady.blockSums, sum = append(steady.blockSums, crc32.Checksum(block, castagnoli)), crc32.Update(sum, castagnoli, block)
+		steady.blockSums = append(steady.blockSums, xxhash.Sum64(block))
+		to.add(block)
 		_, _ = reader.Discard(len(block))
 	}
-	return steady, sum, nil
+	return steady, nil
 }
 
 // ReadAt takes only ranges within the body.
@@ -61,7 +63,7 @@ func (s *steadyBody) ReadAt(p []byte, offset int64) (int, error) {
 		return 0, err
 	}
 	for at := 0; at < len(blocks); at += steadyBlockBytes {
-		if n < len(blocks) || crc32.Checksum(blocks[at:min(n, at+steadyBlockBytes)], castagnoli) != s.blockSums[first+int64(at/steadyBlockBytes)] {
+		if n < len(blocks) || xxhash.Sum64(blocks[at:min(n, at+steadyBlockBytes)]) != s.blockSums[first+int64(at/steadyBlockBytes)] {
 			s.changed.Store(true)
 			return 0, errChanged
 		}

@@ -84,11 +84,12 @@ func (t *Task) ReaderAt(ctx context.Context, file *tampv1.File) *io.SectionReade
 // Upload stores an output that is already at hand. It returns a file with its path, size and checksum,
 // for the caller to complete. It fails if the body changes meanwhile.
 func (t *Task) Upload(ctx context.Context, name string, body io.ReadSeeker, size int64) (*tampv1.File, error) {
-	steady, checksum, err := newSteadyBody(body, size)
+	summed := t.newSums()
+	steady, err := newSteadyBody(body, size, &summed)
 	if err != nil {
 		return nil, fmt.Errorf("cannot read output %s: %w", name, err)
 	}
-	file, err := t.put(ctx, name, io.NewSectionReader(steady, 0, size), size, checksum)
+	file, err := t.put(ctx, name, io.NewSectionReader(steady, 0, size), size, summed)
 	if steady.changed.Load() {
 		if down, ok := errors.AsType[*StoreDownError](err); ok {
 			t.outage.CompareAndSwap(down, nil)
@@ -98,7 +99,7 @@ func (t *Task) Upload(ctx context.Context, name string, body io.ReadSeeker, size
 	return file, err
 }
 
-func (t *Task) put(ctx context.Context, name string, body io.ReadSeeker, size int64, checksum uint32) (*tampv1.File, error) {
+func (t *Task) put(ctx context.Context, name string, body io.ReadSeeker, size int64, summed sums) (*tampv1.File, error) {
 	if t.store == nil {
 		return nil, errNoStore
 	}
@@ -110,7 +111,10 @@ func (t *Task) put(ctx context.Context, name string, body io.ReadSeeker, size in
 	if err != nil {
 		return nil, t.storeDown(ctx, err)
 	}
-	return &tampv1.File{Path: path, Bytes: uint64(size), Checksum: &checksum}, nil
+	if summed.hash != nil {
+		summed.noter.NoteHash(path, summed.hash.Sum64())
+	}
+	return &tampv1.File{Path: path, Bytes: uint64(size), Checksum: new(summed.checksum)}, nil
 }
 
 var errNoStore = errors.New("this worker has no object store; set Config.Store")

@@ -144,6 +144,8 @@ type Ingest struct {
 	Runs     []byte `protobuf:"bytes,5,opt,name=runs,proto3" json:"runs,omitempty"`
 	Producer string `protobuf:"bytes,6,opt,name=producer,proto3" json:"producer,omitempty"`
 	Sequence uint64 `protobuf:"varint,7,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// From level 4: its result's.
+	InputsHash uint64 `protobuf:"fixed64,55,opt,name=inputs_hash,json=inputsHash,proto3" json:"inputs_hash,omitempty"`
 	// Set if it replaced these.
 	Replaced *v1.Cells `protobuf:"bytes,8,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	// Its table's writes_sum until then.
@@ -239,6 +241,13 @@ func (x *Ingest) GetProducer() string {
 func (x *Ingest) GetSequence() uint64 {
 	if x != nil {
 		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Ingest) GetInputsHash() uint64 {
+	if x != nil {
+		return x.InputsHash
 	}
 	return 0
 }
@@ -1192,7 +1201,7 @@ var File_internal_wire_salvage_proto protoreflect.FileDescriptor
 
 const file_internal_wire_salvage_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/salvage.proto\x12\ttamp.wire\x1a\x1cproto/tamp/v1/deletion.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1bproto/tamp/v1/salvage.proto\x1a\x19proto/tamp/v1/table.proto\"\xdb\x03\n" +
+	"\x1binternal/wire/salvage.proto\x12\ttamp.wire\x1a\x1cproto/tamp/v1/deletion.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1bproto/tamp/v1/salvage.proto\x1a\x19proto/tamp/v1/table.proto\"\xfc\x03\n" +
 	"\x06Ingest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x04R\x05table\x12 \n" +
@@ -1200,7 +1209,9 @@ const file_internal_wire_salvage_proto_rawDesc = "" +
 	"\acounter\x18\x04 \x01(\x04R\acounter\x12\x12\n" +
 	"\x04runs\x18\x05 \x01(\fR\x04runs\x12\x1a\n" +
 	"\bproducer\x18\x06 \x01(\tR\bproducer\x12\x1a\n" +
-	"\bsequence\x18\a \x01(\x04R\bsequence\x12*\n" +
+	"\bsequence\x18\a \x01(\x04R\bsequence\x12\x1f\n" +
+	"\vinputs_hash\x187 \x01(\x06R\n" +
+	"inputsHash\x12*\n" +
 	"\breplaced\x18\b \x01(\v2\x0e.tamp.v1.CellsR\breplaced\x12#\n" +
 	"\rwrites_before\x18\t \x01(\x06R\fwritesBefore\x12%\n" +
 	"\x0eafter_deletion\x18# \x01(\x06R\rafterDeletion\x12\x14\n" +

@@ -51,6 +51,14 @@ func (m *Ingest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.InputsHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.InputsHash))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb9
+	}
 	if m.ImportedRuns != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ImportedRuns))
 		i--
@@ -1084,6 +1092,9 @@ func (m *Ingest) SizeVT() (n int) {
 	if m.ImportedRuns != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ImportedRuns))
 	}
+	if m.InputsHash != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1779,6 +1790,16 @@ func (m *Ingest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 55:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InputsHash", wireType)
+			}
+			m.InputsHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InputsHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,4 +1,4 @@
-# Other rows passed for a duplicate (partly open)
+# Other rows passed for a duplicate
 
 **Found** by a model, in a test of the real programs.
 
@@ -6,12 +6,12 @@
 
 **Cause.** Files with no digest were compared by size and CRC32C alone, and every such file has the checksum 48674bc7.
 
-**Fix.** From level 4 a summary also hashes the files' keys, and that checksum proves nothing. Outside Parquet, nor does one that two of a producer's recent commits share. A summary of level 3 is still compared without keys.
+**A first fix was too narrow.** It hashed the keys too, and distrusted that one checksum, and any that two recent commits shared. But a CRC32C in each block gives every file of one layout the same checksum, of any value.
 
-**Cost.** Four bytes for each remembered commit that has no digest. A true replay of such a file now hears *sequence used*.
+**Fix.** From level 4, a checksum outside Parquet makes a duplicate only together with a second hash of the bytes. That travels in `inputs_hash`, which ingests did not use and every node already passes on.
+`worker.Task` takes an XXH64 as it uploads. A salvage keeps the hash. Parquet needs none: Go's files have digests, and Python's pages have a CRC of another polynomial.
+The check that a file stays the same during its upload also went by CRC32Cs, and now goes by XXH64s.
 
-**Test.** `TestEqualChecksumsAloneMakeNoDuplicate`, `TestAReplayOfACommitOfLevel3IsStillADuplicate`.
+**Cost.** One more hash of an ingest's bytes outside Parquet. A true replay that has only a checksum, or whose original is from level 3, now hears *sequence used*.
 
-**Still open.** A CRC32C in each block gives every file of one layout the same checksum, of any value. The first such commit to a cell then cannot be told from other values of the same keys.
-The catalog sees nothing else of a file, so only a digest, or a second hash in the API, can end that. Trusting no checksum would take *duplicate* from every format that is promised it.
-`TestKnownBugOtherValuesOfTheSameKeysPassForADuplicateIfBlocksHaveCRC32Cs` is the expected failure.
+**Test.** `TestOtherValuesOfTheSameKeysAreNoDuplicateIfBlocksHaveCRC32Cs`, `TestAGoWritersReplayIsToldFromOtherValuesWithItsChecksum`.

@@ -44,7 +44,7 @@ func TestAReplayIsADuplicateLongAfterItsFilesAreGone(t *testing.T) {
 		o := applyOne(c, &wire.Command{Op: &wire.Command_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: "t"}}})
 		token := o.GetLease().GetToken()
 		file := &tampv1.File{Path: rules.Prefix(o.GetRoot(), TableID(o.GetTableId()), token) + "a", Bytes: 1, Rows: 1, Checksum: new(uint32(7))}
-		req := &tampv1.CommitRequest{Token: token, Producer: "p", Sequence: 1, Runs: []*tampv1.Run{{Files: []*tampv1.File{file}}}}
+		req := &tampv1.CommitRequest{Token: token, Producer: "p", Sequence: 1, InputsHash: 1, Runs: []*tampv1.Run{{Files: []*tampv1.File{file}}}}
 		return &wire.Command{Op: &wire.Command_Result{Result: rules.ResultOf(req)}}
 	}
 	verdict := func(result *wire.Command) *tampv1.Verdict {

@@ -92,17 +92,6 @@ func (p producer) compare(sequence uint64, replay summary) (difference string, a
 	return readSummary(new(runstore.NewReader(packed))).compare(replay)
 }
 
-// countAlike returns how many recent commits have a replay's sizes and checksums. If several do, their format may
-// store a CRC32C in each block, which gives all files of one layout the same.
-func (p producer) countAlike(replay summary) (count int) {
-	for r := runstore.NewReader(p.recent); r.More(); {
-		if s := readSummary(&r); s.has&summaryRuns != 0 && s.runs == replay.runs {
-			count++
-		}
-	}
-	return count
-}
-
 // judgeSequence returns nil if a result has no producer or is its producer's next, and otherwise the answer.
 func (c *Catalog) judgeSequence(l *lease, req *wire.Result) *wire.Outcome {
 	name, sequence := req.Producer, req.Sequence
@@ -118,7 +107,7 @@ func (c *Catalog) judgeSequence(l *lease, req *wire.Result) *wire.Outcome {
 	case sequence == p.sequence+1:
 		return nil
 	}
-	replay := c.summaryOf(req)
+	replay := c.summaryOf(l.table, req)
 	difference, alike := p.compare(sequence, replay)
 	if difference != "" && c.Level() >= wire.Level4 && hasDroppedColumns(l.table.spec) {
 		// A replay must leave out a column that its original may have had.
@@ -132,9 +121,6 @@ func (c *Catalog) judgeSequence(l *lease, req *wire.Result) *wire.Outcome {
 	if fault := l.checkRefused(req); fault != nil {
 		return fault
 	}
-	if alike && replay.has&summaryKeys != 0 && l.table.spec.GetFormat() != parquetFormat {
-		alike = p.countAlike(replay) <= 1
-	}
 	v := repeatVerdict(alike, wholeFingerprint(req))
 	c.closeLease(l, v)
 	return v.outcome()
@@ -146,7 +132,7 @@ func (c *Catalog) repeatsCommit(req *wire.Result) bool {
 	if req.Rare.GetFault() != "" {
 		return false
 	}
-	summary := c.summaryOf(req)
+	summary := summaryOfRuns(req)
 	repeatsIn := func(t *Table) bool {
 		p := t.producer(req.Producer)
 		if req.Sequence > p.sequence {
@@ -186,7 +172,7 @@ func (c *Catalog) advanceProducer(t *Table, req *wire.Result) {
 	}
 	p := t.producer(req.Producer)
 	kept := strings.TrimSuffix(p.recent, skipSummaries(p.recent, rememberedCommits-1))
-	c.buf = append(c.summaryOf(req).append(c.buf[:0]), kept...)
+	c.buf = append(c.summaryOf(t, req).append(c.buf[:0]), kept...)
 	p.sequence, p.recent = req.Sequence, string(c.buf)
 	if p.sequence == 1 {
 		p.first = p.recent

@@ -71,9 +71,9 @@ func TestOnlyAReplayThatIsKnownToBeAlikeIsADuplicate(t *testing.T) {
 	c.wantVerdict(t, "the same runs", c.step(2, "aa", withDigests(1, 2)), duplicateKind)
 	c.wantVerdict(t, "the older as the newer", c.step(2, "aa", withDigests(2, 1)), usedKind)
 
-	c.wantVerdict(t, "checksums", c.step(3, "a", withChecksums(7)), committedKind)
-	c.wantVerdict(t, "the same bytes", c.step(3, "a", withChecksums(7)), duplicateKind)
-	c.wantVerdict(t, "other bytes", c.step(3, "a", withChecksums(8)), usedKind)
+	c.wantVerdict(t, "checksums", hashed(c.step(3, "a", withChecksums(7)), 1), committedKind)
+	c.wantVerdict(t, "the same bytes", hashed(c.step(3, "a", withChecksums(7)), 1), duplicateKind)
+	c.wantVerdict(t, "other bytes", hashed(c.step(3, "a", withChecksums(8)), 1), usedKind)
 
 	c.wantVerdict(t, "nothing to compare", c.step(4, "a", nothing), committedKind)
 	c.wantVerdict(t, "its repeat", c.step(4, "a", nothing), usedKind)

@@ -2,51 +2,58 @@ package catalog
 
 import (
 	"encoding/binary"
-	"errors"
 	"hash/crc32"
 	"strings"
 	"testing"
 
-	"github.com/quarrystone/tamp/internal/core/runstore"
-	"github.com/quarrystone/tamp/internal/proof/known"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-func TestEqualChecksumsAloneMakeNoDuplicate(t *testing.T) {
-	c := newBackedUp()
-	c.wantVerdict(t, "the original", c.step(1, "a", withChecksums(7)), committedKind)
-	c.wantVerdict(t, "other keys", c.step(1, "a", func(_ int, f *tampv1.File) { f.Checksum, f.MaxKey = new(uint32(7)), []byte("zz") }), usedKind)
-	c.wantVerdict(t, "a file that ends with its checksum", c.step(2, "a", withChecksums(0x48674bc7)), committedKind)
-	c.wantVerdict(t, "another", c.step(2, "a", withChecksums(0x48674bc7)), usedKind)
-	c.wantVerdict(t, "other rows with the first one's checksum", c.step(3, "a", withChecksums(7)), committedKind)
-	c.wantVerdict(t, "and yet others", c.step(3, "a", withChecksums(7)), usedKind)
+func withFormat(t *testing.T, level uint32, format string) *backedUp {
+	c := &backedUp{Catalog: NewAtLevel(level, 0, 1, nil)}
+	applyLines(t, c.Catalog, `create_table {spec {name: "t" format: "`+format+`" merge_rule: MERGE_RULE_APPEND_ONLY}}`)
+	return c
 }
 
-func TestKnownBugOtherValuesOfTheSameKeysPassForADuplicateIfBlocksHaveCRC32Cs(t *testing.T) {
-	checksumOf := func(value string) uint32 {
+func hashed(req *tampv1.CommitRequest, hash uint64) *tampv1.CommitRequest {
+	req.InputsHash = hash
+	return req
+}
+
+func TestEqualChecksumsOfOtherKeysMakeNoDuplicate(t *testing.T) {
+	c := withFormat(t, wire.Level4, parquetFormat)
+	c.wantVerdict(t, "the original", c.step(1, "a", withChecksums(7)), committedKind)
+	c.wantVerdict(t, "its replay", c.step(1, "a", withChecksums(7)), duplicateKind)
+	c.wantVerdict(t, "other keys", c.step(1, "a", func(_ int, f *tampv1.File) { f.Checksum, f.MaxKey = new(uint32(7)), []byte("zz") }), usedKind)
+}
+
+func TestOtherValuesOfTheSameKeysAreNoDuplicateIfBlocksHaveCRC32Cs(t *testing.T) {
+	c := newBackedUp()
+	step := func(sequence uint64, value string) *tampv1.CommitRequest {
 		table := crc32.MakeTable(crc32.Castagnoli)
 		block := binary.LittleEndian.AppendUint32([]byte(value), crc32.Checksum([]byte(value), table))
-		return crc32.Checksum(append(block, "magic"...), table)
+		return c.step(sequence, "a", withChecksums(crc32.Checksum(append(block, "magic"...), table)))
 	}
-	c := newBackedUp()
-	c.wantVerdict(t, "the original", c.step(1, "a", withChecksums(checksumOf("one"))), committedKind)
-	var wrong error
-	if c.do(commitOf(c.step(1, "a", withChecksums(checksumOf("two"))))).GetVerdict().GetKind() == duplicateKind {
-		wrong = errors.New("another value is a duplicate")
-	}
-	known.Bug(t, wrong)
+	c.wantVerdict(t, "an original with no hash", step(1, "one"), committedKind)
+	c.wantVerdict(t, "another value", step(1, "two"), usedKind)
+	c.wantVerdict(t, "another value, with a hash", hashed(step(1, "two"), 2), usedKind)
+	c.wantVerdict(t, "an original with a hash", hashed(step(2, "one"), 1), committedKind)
+	c.wantVerdict(t, "another hash", hashed(step(2, "two"), 2), usedKind)
+	c.wantVerdict(t, "no hash", step(2, "two"), usedKind)
+	c.wantVerdict(t, "its replay", hashed(step(2, "one"), 1), duplicateKind)
 }
 
-func TestAReplayOfACommitOfLevel3IsStillADuplicate(t *testing.T) {
-	summaryAt := func(level uint32) summary {
-		c := &backedUp{Catalog: NewAtLevel(level, 0, 1, nil)}
-		applyLines(t, c.Catalog, `create_table {spec {name: "t" format: "f" merge_rule: MERGE_RULE_APPEND_ONLY}}`)
-		c.wantVerdict(t, "a commit", c.step(1, "a", withChecksums(7)), committedKind)
-		return readSummary(new(runstore.NewReader(c.Table("t").producer("p").first)))
-	}
-	if _, alike := summaryAt(wire.BaseLevel).compare(summaryAt(wire.Level4)); !alike {
-		t.Error("it is not alike")
+func TestAReplayOfAChecksumOfLevel3IsADuplicateOnlyInParquet(t *testing.T) {
+	for format, want := range map[string]bool{parquetFormat: true, "f": false} {
+		before, after := withFormat(t, wire.BaseLevel, format), withFormat(t, wire.Level4, format)
+		before.wantVerdict(t, "a commit", hashed(before.step(1, "a", withChecksums(7)), 1), committedKind)
+		var replay wire.Result
+		replay.Unpack(rules.ResultOf(hashed(after.step(1, "a", withChecksums(7)), 2)))
+		if _, alike := before.Table("t").producer("p").compare(1, after.summaryOf(after.Table("t"), &replay)); alike != want {
+			t.Errorf("in %s, alike is %v", format, alike)
+		}
 	}
 }
 

@@ -150,7 +150,7 @@ func hashOfLost(in *wire.Ingest) (sum uint64) {
 }
 
 func resultOfLost(in *wire.Ingest) *wire.Result {
-	result := &wire.Result{Runs: string(in.Runs), Producer: in.Producer, Sequence: in.Sequence, Fingerprint: in.Id}
+	result := &wire.Result{Runs: string(in.Runs), Producer: in.Producer, Sequence: in.Sequence, Fingerprint: in.Id, InputsHash: in.InputsHash}
 	if in.Replaced != nil {
 		result.Rare = &wire.RareResult{Replace: &tampv1.Replacement{Cells: in.Replaced}}
 	}
@@ -170,7 +170,7 @@ func (c *Catalog) judgeLost(p *prospect, in *wire.Ingest) (replayed bool, obstac
 	if in.Producer != "" {
 		producer := p.producer(in.Producer)
 		if last = max(producer.sequence, p.sequences[in.Producer]); in.Sequence <= producer.sequence {
-			switch difference, alike := producer.compare(in.Sequence, c.summaryOf(resultOfLost(in))); {
+			switch difference, alike := producer.compare(in.Sequence, c.summaryOf(p.Table, resultOfLost(in))); {
 			case difference != "":
 				return false, fmt.Sprintf("sequence %d of producer %q has since been committed with %s", in.Sequence, in.Producer, difference)
 			case !alike:

@@ -23,8 +23,11 @@ type summary struct {
 	// Of each run's cell, its turn in that cell, and its digests or else its files' checksums. Only this can show that two
 	// results are alike, and it cannot show that they differ: the same rows can be written in other bytes, or other runs.
 	runs uint32
-	// Of what files with no digests say of their rows. A format that stores CRC32Cs of its own gives other rows the same checksum.
+	// Of the keys of files with no digests and, if their checksums are weak, of their writer's hash of their bytes.
 	keys uint32
+	// A format that stores a CRC32C in each block gives all files of one layout the same checksum. Only Parquet is known not to.
+	// This is not packed.
+	weakChecksums bool
 }
 
 type summaryFlags uint64
@@ -39,9 +42,6 @@ const (
 	summaryKeys summaryFlags = 64
 )
 
-// Every file that ends with its own CRC32C has this checksum, which so says nothing of it.
-const checksumOfSealedFile = 0x48674bc7
-
 type summaryHash struct {
 	flag  summaryFlags
 	value *uint32
@@ -52,7 +52,24 @@ func (s *summary) hashes() [5]summaryHash {
 	return [...]summaryHash{{summaryDigest, &s.digest}, {summaryColumnDigest, &s.columnDigest}, {summaryCells, &s.cells}, {summaryRuns, &s.runs}, {summaryKeys, &s.keys}}
 }
 
-func (c *Catalog) summaryOf(req *wire.Result) summary {
+func (c *Catalog) summaryOf(t *Table, req *wire.Result) summary {
+	s := summaryOfRuns(req)
+	if s.has == summaryCells|summaryRuns && c.Level() >= wire.Level4 {
+		s.weakChecksums = req.Runs != "" && t.spec.GetFormat() != parquetFormat
+		s.addKeys(req)
+	}
+	return s
+}
+
+// keptHashOf returns the hash of an ingest's bytes, for a salvage to compare with a replay's.
+func (c *Catalog) keptHashOf(req *wire.Result) uint64 {
+	if c.Level() < wire.Level4 {
+		return 0
+	}
+	return req.InputsHash
+}
+
+func summaryOfRuns(req *wire.Result) summary {
 	sum := sumRuns(req.Runs)
 	s := summary{
 		has:  summaryFlags(^sum.lacking) & (summaryDigest | summaryColumnDigest),
@@ -76,22 +93,22 @@ func (c *Catalog) summaryOf(req *wire.Result) summary {
 		s.has, s.runs = s.has|summaryRuns, uint32(runs)
 	}
 	s.has, s.cells = s.has|summaryCells, uint32(cells)
-	if s.has == summaryCells|summaryRuns && c.Level() >= wire.Level4 {
-		s.addKeys(req.Runs)
-	}
 	return s
 }
 
 // addKeys is for a summary that goes by checksums.
-func (s *summary) addKeys(runs string) {
+func (s *summary) addKeys(req *wire.Result) {
 	s.has |= summaryKeys
+	if s.weakChecksums && req.InputsHash == 0 {
+		s.has &^= summaryRuns
+	} else if s.weakChecksums {
+		s.keys = uint32(mix(req.InputsHash))
+	}
 	var f File
-	for run := range runstore.Each(runs) {
+	for run := range runstore.Each(req.Runs) {
 		hash := mix(xxhash.Sum64String(run.Partition), uint64(run.Window))
 		for _, r := run.Open(); r.More(); {
-			if r.Next(&f); f.Checksum == checksumOfSealedFile {
-				s.has &^= summaryRuns
-			}
+			r.Next(&f)
 			hash = mix(hash, xxhash.Sum64String(f.MinKey), xxhash.Sum64String(f.MaxKey))
 		}
 		s.keys += uint32(hash)
@@ -167,6 +184,8 @@ func (s summary) compare(replay summary) (difference string, alike bool) {
 		return "other rows than these", false
 	case both&summaryCells != 0 && replay.cells != s.cells:
 		return "other cells to add to or to replace than these", false
+	case replay.weakChecksums && both&summaryKeys == 0:
+		return "", false
 	}
 	return "", both&summaryRuns != 0 && (replay.has^s.has)&^summaryKeys == 0 && replay.runs == s.runs && (both&summaryKeys == 0 || replay.keys == s.keys)
 }

@@ -102,7 +102,7 @@ func (c *Catalog) rememberIngest(t *Table, req *wire.Result, from Origin, origin
 	if u.ingests.bytes < maxUnsettledBytes {
 		runs := unsafe.Slice(unsafe.StringData(req.Runs), len(req.Runs))
 		u.ingests.add(&wire.Ingest{
-			Id: id, Table: uint64(t.table), Incarnation: from.Incarnation, Counter: from.Counter, Runs: runs, Producer: req.Producer,
+			Id: id, Table: uint64(t.table), Incarnation: from.Incarnation, Counter: from.Counter, Runs: runs, Producer: req.Producer, InputsHash: c.keptHashOf(req),
 			Sequence: req.Sequence, Replaced: req.Rare.GetReplace().GetCells(), WritesBefore: t.writesSum, Count: u.count, Hash: u.hash,
 			FirstEpoch: firstEpoch, FirstCount: firstCount, ImportedRuns: c.importsBeforeIngest(t), AfterDeletion: t.deletions.GetLastRequest(),
 		})

@@ -1086,6 +1086,8 @@ type CommitRequest struct {
 	Replace *Replacement `protobuf:"bytes,7,opt,name=replace,proto3" json:"replace,omitempty"`
 	// Optional, for an attempt: the sum, over the files that the worker was given, of 2^32 and the CRC32C of the path.
 	// If they were not the job's inputs, as by a fault in memory, the result is invalid.
+	// For an ingest with a producer and no digests, outside Parquet: any hash but a CRC of its files' bytes and cells.
+	// A replay is a duplicate only if it gives the same.
 	InputsHash uint64 `protobuf:"fixed64,8,opt,name=inputs_hash,json=inputsHash,proto3" json:"inputs_hash,omitempty"`
 	// Optional, in place of runs and drops: no row passes any of the job's deletes, so its inputs stay.
 	Unchanged     bool `protobuf:"varint,9,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
