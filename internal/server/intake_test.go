@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/node"
@@ -101,7 +103,7 @@ func sendUnfinishedUntilClosed(t *testing.T, conn net.Conn, secret string) {
 }
 
 // The second release's Go client sends a burst so: a piece of each call in turn.
-func TestKnownBugABurstOfLargeCallsCostsItsConnection(t *testing.T) {
+func TestABurstOfLargeCallsKeepsItsConnection(t *testing.T) {
 	const calls, pieces, pieceBytes = 300, 64, 16 << 10
 	conn, err := net.Dial("tcp", servertest.Start(t, 1, 1, 1, nil)[0].Address)
 	check(t, err)
@@ -126,7 +128,27 @@ func TestKnownBugABurstOfLargeCallsCostsItsConnection(t *testing.T) {
 			answered++
 		}
 	}
-	known.Bug(t, err)
+	check(t, err)
+}
+
+func TestEveryCallOfAPlainGRPCClientsBurstEnds(t *testing.T) {
+	n := servertest.Start(t, 1, 1, 1, nil)[0]
+	request := &tampv1.GetTableRequest{Table: "absent"}
+	request.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 999, protowire.BytesType), make([]byte, 1<<20)))
+	var calls sync.WaitGroup
+	for range 400 {
+		calls.Go(func() {
+			_, err := n.GetTable(t.Context(), request)
+			for status.Code(err) == codes.ResourceExhausted {
+				time.Sleep(time.Second)
+				_, err = n.GetTable(t.Context(), request)
+			}
+			if status.Code(err) != codes.NotFound {
+				t.Error(err)
+			}
+		})
+	}
+	calls.Wait()
 }
 
 func TestCallsThatHaveEndedDoNotCountAgainstAConnectionWithASession(t *testing.T) {

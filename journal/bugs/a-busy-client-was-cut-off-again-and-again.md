@@ -11,9 +11,9 @@ A node works on no more of one caller's at once. The node's bound is unchanged. 
 
 **Cost.** Each plain call's request is sized once more. Not timed.
 
-**Still open.** Other gRPC clients, and Go clients of earlier releases, must bound such a burst themselves. `TestKnownBugABurstOfLargeCallsCostsItsConnection` is the expected failure.
-Three fixes in the node were considered, and none was built. A node that stops reading never gets a whole request. Small windows for each stream would slow sessions, and on a node without secrets the members too.
-Throttling only the newest calls would work, but needs a second goroutine for each call, to end one that gRPC is still reading.
-Several clients can still pass the node's limit together: ten with 100 such calls each lost three connections, and all the calls ended within 3 s.
+**Other clients.** A node that stops reading never gets a whole request, and small windows would slow sessions. But each message begins with its size. So the node adds up the sizes that a connection has announced,
+and past 128 MiB throttles a plain call before reading it. The others then finish. A sender that ignores this for 192 MiB, and finishes nothing, still loses its connection. Each plain call takes its connection's lock once more.
 
-**Test.** `TestLargePlainCallsWaitInTheClient`.
+**What is left.** Several clients can still pass the node's limit together: ten with 100 such calls each lost three connections, and all the calls ended within 3 s.
+
+**Test.** `TestLargePlainCallsWaitInTheClient`, `TestABurstOfLargeCallsKeepsItsConnection`, `TestEveryCallOfAPlainGRPCClientsBurstEnds`.

@@ -44,6 +44,11 @@ func (s *Service) Register(server grpc.ServiceRegistrar) {
 			}
 			defer calls.Close(owner)
 			r := &receiver{ServerStream: stream, owner: owner, budget: room.budget, arrival: intake.ArrivalOf(stream.Context())}
+			if !desc.Streams[i].ClientStreams {
+				if err := r.arrival.Await(stream.Context()); err != nil {
+					return throttled(err)
+				}
+			}
 			r.request.Admit = r.admit
 			return handler(service, r)
 		}

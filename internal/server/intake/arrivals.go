@@ -36,6 +36,7 @@ type Arrivals struct {
 // Watch counts what arrives on a connection, of which nothing must have been read.
 func (a *Arrivals) Watch(c net.Conn) net.Conn {
 	watched := &conn{Conn: c, arrivals: a, read: frames{skip: len(http2.ClientPreface)}, streams: map[uint32]int64{}}
+	watched.burst = burst{limit: a.Limit / 2, first: map[uint32]announcement{}}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.conns == nil {
@@ -75,6 +76,7 @@ type conn struct {
 	lastStream        uint32
 	held              atomic.Int64
 	forgotten, closed bool
+	burst
 }
 
 func (c *conn) Read(p []byte) (int, error) {
@@ -83,7 +85,7 @@ func (c *conn) Read(p []byte) (int, error) {
 	if !c.forgotten {
 		c.read.scan(p[:n], c.arrived)
 	}
-	closed := c.closed
+	closed := c.closed || c.wasted > c.arrivals.Limit*3/4
 	c.mu.Unlock()
 	if closed {
 		return 0, net.ErrClosed
@@ -104,18 +106,23 @@ func (c *conn) Write(p []byte) (int, error) {
 }
 
 // arrived, leaving, add and end need the lock.
-func (c *conn) arrived(frame http2.FrameHeader, bytes int) {
+func (c *conn) arrived(frame http2.FrameHeader, payload []byte) {
 	switch {
 	case frame.Type == http2.FrameData:
-		c.add(frame.StreamID, int64(bytes))
+		if _, open := c.streams[frame.StreamID]; c.first[frame.StreamID].refused || !open && c.refusing {
+			c.wasted += int64(len(payload))
+		}
+		c.add(frame.StreamID, int64(len(payload)))
 	case frame.Type == http2.FrameHeaders && frame.StreamID > c.lastStream:
 		c.lastStream, c.streams[frame.StreamID] = frame.StreamID, 0
+		c.first[frame.StreamID] = announcement{}
 	case frame.Type == http2.FrameRSTStream:
 		c.end(frame.StreamID)
 	}
+	c.hear(frame, payload)
 }
 
-func (c *conn) leaving(frame http2.FrameHeader, _ int) {
+func (c *conn) leaving(frame http2.FrameHeader, _ []byte) {
 	if frame.Type == http2.FrameRSTStream || frame.Type == http2.FrameHeaders && frame.Flags.Has(http2.FlagHeadersEndStream) {
 		c.end(frame.StreamID)
 	}
@@ -134,6 +141,7 @@ func (c *conn) add(stream uint32, bytes int64) {
 func (c *conn) end(stream uint32) {
 	c.add(stream, -c.streams[stream])
 	delete(c.streams, stream)
+	c.drop(stream)
 }
 
 // forget needs the lock of the Arrivals.
@@ -142,6 +150,9 @@ func (c *conn) forget(closed bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.arrivals.total.Add(-c.held.Swap(0))
+	for stream := range c.first {
+		c.drop(stream)
+	}
 	c.streams, c.forgotten, c.closed = nil, true, c.closed || closed
 }
 
@@ -207,5 +218,7 @@ func (a Arrival) Taken(bytes int) {
 		a.conn.mu.Lock()
 		defer a.conn.mu.Unlock()
 		a.conn.add(a.stream, -int64(bytes+messageHeaderBytes))
+		a.conn.drop(a.stream)
+		a.conn.refusing, a.conn.wasted = false, 0
 	}
 }

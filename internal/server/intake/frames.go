@@ -16,13 +16,13 @@ type frames struct {
 	last   http2.FrameHeader
 }
 
-// scan reports the frames that the next bytes touch, with how many of each one's payload they have. It may report one several times.
-func (f *frames) scan(p []byte, visit func(frame http2.FrameHeader, bytes int)) {
+// scan reports the frames that the next bytes touch, with the part of each one's payload that they have. It may report one several times.
+func (f *frames) scan(p []byte, visit func(frame http2.FrameHeader, payload []byte)) {
 	for len(p) > 0 {
 		if f.skip > 0 {
 			n := min(f.skip, len(p))
+			visit(f.last, p[:n])
 			f.skip, p = f.skip-n, p[n:]
-			visit(f.last, n)
 			continue
 		}
 		n := min(frameHeaderBytes-len(f.header), len(p))
@@ -30,7 +30,7 @@ func (f *frames) scan(p []byte, visit func(frame http2.FrameHeader, bytes int)) 
 		if h := f.header; len(h) == frameHeaderBytes {
 			f.header, f.skip = h[:0], int(h[0])<<16|int(h[1])<<8|int(h[2])
 			f.last = http2.FrameHeader{Type: http2.FrameType(h[3]), Flags: http2.Flags(h[4]), StreamID: binary.BigEndian.Uint32(h[5:]) &^ (1 << 31)}
-			visit(f.last, 0)
+			visit(f.last, nil)
 		}
 	}
 }
