@@ -72,7 +72,11 @@ func pytest(t *testing.T, args ...string) *exec.Cmd {
 }
 
 func runFile(t *testing.T, file string, env []string) {
-	cluster, err := local.Start(t.Context(), local.Config{TLS: true, Shards: 1, Workers: 1, Settings: &tampv1.Settings{LeaseMs: 5000}})
+	config := local.Config{TLS: true, Shards: 1, Workers: 1, Settings: &tampv1.Settings{LeaseMs: 5000}}
+	if path.Base(file) == "test_proxies.py" {
+		config.Nodes, config.Replicas = 4, 3
+	}
+	cluster, err := local.Start(t.Context(), config)
 	if err != nil {
 		t.Fatal(err)
 	}

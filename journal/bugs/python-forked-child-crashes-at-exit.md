@@ -6,10 +6,12 @@
 
 **Fix.** A process that was forked after the store was in use does not shut the SDK down. Once Python has ended, it flushes C's streams and calls `_exit` with its status.
 
-**Cost.** Such a process runs no exit handlers of C libraries. This needs glibc's `on_exit`, so elsewhere nothing has changed.
+**Cost.** Such a process runs no exit handlers of C libraries.
 
 **Test.** `test_a_forked_process_that_has_read_exits`.
 
 **What did not work.** Leaving out only pyarrow's handler: a static destructor joins the same threads.
 
-**Still open.** Other C libraries tell no handler the status, and nor does Python, so an early `_exit` would report a failure as success. `test_a_forked_process_that_has_read_exits_without_glibc` hides `on_exit` to show it.
+**Without glibc.** Other C libraries tell no handler the status. There the fork has `sys.monitoring` report how its outermost frame ends. `test_a_fork_exits_without_glibc` hides `on_exit` to show it. It has not run on macOS or musl.
+
+**Still open.** Python 3.11 lacks `sys.monitoring`, and an embedded or interactive Python's status does not follow from that frame (`test_a_fork_of_python_3_11_exits_without_glibc`).

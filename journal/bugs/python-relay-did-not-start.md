@@ -11,3 +11,6 @@
 **Tests.** `test_the_relay_is_a_process_though_site_packages_has_a_standard_modules_name`, `test_the_relay_is_a_process_in_a_program_that_embeds_python`. The second only changes `sys.executable`.
 
 **Still open.** A frozen program has no interpreter to start, and a filesystem that is written in Python has state that a copy would lose. The last release worked in the first case. It gave pyarrow such a filesystem directly, which hangs too.
+
+**Tried, and undone.** A stand-in for the scanner, whose stream lets go of the GIL. `write_dataset` refused it, and pyarrow makes no scanner of a subclass.
+A request to a relay that is a thread now fails after five minutes, not an hour (`test_polars_gets_an_error_if_it_keeps_the_gil_from_the_relay`). Less would fail reads that wait out a throttling store.

@@ -18,6 +18,6 @@ The first of these has a stand-in for s3fs.
 
 **A third try.** The package now computes XXH64 of a whole object itself, in Python (`test_a_file_is_checked_against_the_stores_xxh64`).
 
-**Still open.** A sound file is refused if its checksum is another kind of xxhash (`test_a_sound_file_is_read_though_the_stores_checksum_is_an_xxhash`), or if a filesystem of any other kind comes with no keys in the environment.
+It does so for parts too (`test_a_file_is_checked_against_the_xxh64_of_its_parts`). For XXH3 it uses the package `xxhash`, and its refusal says to install that. A compiled dependency for everybody is too much for a manifest's file that a merge mends.
 
-**Not chosen.** Computing the other xxhashes. None of the package's libraries offers one, and a compiled dependency is too much for a manifest's file that a merge mends.
+**Still open.** A sound file is refused if a filesystem of any other kind comes with no keys in the environment. Nothing can then tell it from a damaged one.

@@ -1,8 +1,12 @@
 """Keeps pyarrow's S3 clients working until every exit handler has run, and lets a forked process exit."""
 
 import atexit
+import contextlib
 import ctypes
+import os
+import sys
 from collections.abc import Callable
+from types import CodeType
 
 import pyarrow as pa
 import pyarrow.fs
@@ -27,6 +31,9 @@ class _LastAtExit:
 
 
 _actions: list[Callable[[], None]] = []
+_status: int | None = None
+# Python sets this id of a monitoring tool aside for nobody.
+_TOOL = 4
 
 
 def before_the_end(action: Callable[[], None]) -> None:
@@ -45,13 +52,45 @@ def _finalize() -> None:
 def _skip_destructors() -> None:
     """In a fork, the AWS SDK's would join threads that only the parent has, and hang or crash.
 
-    So once Python has ended, C's streams are flushed, and _exit is called with the status. That needs glibc.
+    So once Python has ended, C's streams are flushed, and _exit is called with the status.
     """
     libc = ctypes.CDLL(None)
     if hasattr(libc, "on_exit"):
         libc.on_exit(libc["_exit"], None)
-        libc["__cxa_atexit"](libc.fflush, None, None)
+    elif _status is not None and hasattr(libc, "__cxa_atexit"):
+        libc["__cxa_atexit"](libc["_exit"], ctypes.c_void_p(_status & 0xFF), None)
+    else:
+        return
+    libc["__cxa_atexit"](libc.fflush, None, None)
 
 
+def _watch_status() -> None:
+    """Only glibc tells a handler the status. Elsewhere it follows from how the program's outermost frame ends."""
+    monitoring = getattr(sys, "monitoring", None)
+    is_script = sys.orig_argv and not sys.flags.inspect and not hasattr(sys, "ps1")
+    if not is_refused() or not monitoring or not is_script or hasattr(ctypes.CDLL(None), "on_exit"):
+        return
+    frame = sys._getframe()
+    while frame.f_back:
+        frame = frame.f_back
+    outermost = frame.f_code
+
+    def ended(code: CodeType, _offset: int, outcome: object) -> None:
+        global _status
+        if code is outermost:
+            told = outcome.code if isinstance(outcome, SystemExit) else isinstance(outcome, BaseException)
+            _status = int(told if isinstance(told, int) else told is not None)
+
+    # A fork of a fork has its parent's watch.
+    with contextlib.suppress(ValueError):
+        monitoring.use_tool_id(_TOOL, "tamp")
+        monitoring.register_callback(_TOOL, monitoring.events.PY_RETURN, ended)
+        monitoring.register_callback(_TOOL, monitoring.events.PY_UNWIND, ended)
+        monitoring.set_local_events(_TOOL, outermost, monitoring.events.PY_RETURN)
+        monitoring.set_events(_TOOL, monitoring.events.PY_UNWIND)
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_watch_status)
 atexit.unregister(pa.fs.ensure_s3_finalized)
 atexit.register(_LastAtExit(_finalize))

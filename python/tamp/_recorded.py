@@ -5,6 +5,7 @@ import binascii
 import contextlib
 import functools
 import hashlib
+import importlib
 import itertools
 import ssl
 import threading
@@ -56,6 +57,9 @@ _HASHES: dict[str, Callable[[], _Hash]] = {
     "crc64nvme": Crc64,
     "xxhash64": Xxh64,
 }
+with contextlib.suppress(ImportError, AttributeError):
+    _xxhash = importlib.import_module("xxhash")
+    _HASHES |= {"xxhash64": _xxhash.xxh64, "xxhash3": _xxhash.xxh3_64, "xxhash128": _xxhash.xxh3_128}
 
 
 class Recorded:
@@ -195,14 +199,14 @@ def _recorded(head: Callable[..., dict[str, Any]], path: str, size: int) -> Reco
             continue
         if not parts and answer.get("x-amz-checksum-type", "FULL_OBJECT").upper() == "FULL_OBJECT":
             return Recorded(new, digest)
-        if parts.isdecimal() and 1 <= int(parts) <= _MAX_PARTS and new is not Xxh64:
+        if parts.isdecimal() and 1 <= int(parts) <= _MAX_PARTS:
             ends = _ends_of_parts(head, int(parts))
             # A server that ignores the part's number gives the whole size for each.
             return Recorded(new, digest, ends) if ends[-1:] == [size] else None
     if any(name.startswith("x-amz-checksum-xxhash") and value for name, value in answer.items()):
         raise Error(
             f"{path} cannot be checked for damage: it declares no checksum, and the store's is an xxhash "
-            "of a kind that this package cannot compute. Have a merge rewrite it"
+            'of a kind that needs "pip install xxhash". Do that, or have a merge rewrite it'
         )
     return None
 

@@ -30,6 +30,8 @@ from ._serving import Origin, Pickled, Server, signature
 
 # The relay's own requests to the store have their limits.
 _PATIENCE_SECONDS = 3600
+# A thread never answers a reader that keeps the GIL. This is twice as long as one of its requests can be repeated.
+_THREADS_PATIENCE_SECONDS = 300
 _WATCH_SECONDS = 0.25
 
 
@@ -57,7 +59,7 @@ class _Relay:
                 region="us-east-1",
                 anonymous=True,
                 connect_timeout=60,
-                request_timeout=_PATIENCE_SECONDS,
+                request_timeout=_THREADS_PATIENCE_SECONDS if self.server else _PATIENCE_SECONDS,
                 retry_strategy=retries(1) if self.server else retries(),
             )
 

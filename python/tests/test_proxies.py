@@ -29,7 +29,7 @@ class Proxy(http.server.ThreadingHTTPServer):
 
     def __init__(self):
         super().__init__(("127.0.0.1", 0), Handler)
-        self.node = os.environ["TAMP_CLUSTER"].split(",")[0]
+        self.node = os.environ["TAMP_CLUSTER"].split(",")[-1]  # It has no replica.
         self.tls = ssl.create_default_context(cafile=os.environ["TAMP_CA"])
         self.secret = _nodes._read_secret(os.environ["TAMP_CREDENTIAL"])
         self.rule = lambda _path, _body, forward: forward()

@@ -15,6 +15,7 @@ from test_checked import flipped, record
 from test_ranges import Gateway, Store, serving
 
 import tamp
+import tamp._recorded
 from tamp import _store
 from tamp._opening import Opener
 from tamp._recorded import Records
@@ -54,13 +55,14 @@ def answer_only(monkeypatch: pytest.MonkeyPatch, key: str) -> None:
     monkeypatch.setattr(Gateway, "do_HEAD", check)
 
 
-@pytest.mark.parametrize(("for_botocore", "algorithm"), [(403, "crc32"), (400, "crc32"), (200, "xxhash64")])
+@pytest.mark.parametrize(("for_botocore", "algorithm"), [(403, "crc32"), (400, "crc32"), (200, "xxhash3")])
 def test_damage_is_an_error_though_python_cannot_use_the_stores_checksum(
-    store: Store, for_botocore: int, algorithm: str
+    store: Store, for_botocore: int, algorithm: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
+    monkeypatch.delitem(tamp._recorded._HASHES, "xxhash3", raising=False)
     file, store.for_botocore = imported(store), for_botocore
     store.objects["/b"] = b""  # After a 400, botocore asks for the bucket's region.
-    if algorithm == "xxhash64":
+    if algorithm == "xxhash3":
         store.algorithm, store.checksums["/b/k"] = algorithm, "AAAAAAAAAAA=-2"
     store.objects["/b/k"] = flipped(store.objects["/b/k"], 5000)
     with pytest.raises(tamp.Error, match="cannot be checked.*a merge rewrite it"):

@@ -32,3 +32,14 @@ def test_a_file_is_checked_against_the_stores_xxh64() -> None:
         assert store.open(tamp.File("b/sound", len(ONE_ROW), 1, "", 0)).to_table()["k"].to_pylist() == [1]
         with pytest.raises((tamp.Error, OSError), match="checksum"):
             store.open(tamp.File("b/damaged", len(ONE_ROW), 1, "", 0))
+
+
+def test_a_file_is_checked_against_the_xxh64_of_its_parts() -> None:
+    with serving() as store:
+        (of_parts := Xxh64()).update(base64.b64decode(ITS_XXH64))
+        store.objects |= {"/b/k": ONE_ROW, "/b/bad": ONE_ROW[:9] + b"?" + ONE_ROW[10:]}
+        store.checksums |= dict.fromkeys(store.objects, base64.b64encode(of_parts.digest()).decode() + "-1")
+        store.algorithm = "xxhash64"
+        assert store.open(tamp.File("b/k", len(ONE_ROW), 1, "", 0)).to_table()["k"].to_pylist() == [1]
+        with pytest.raises(tamp.Error, match="damaged"):
+            store.open(tamp.File("b/bad", len(ONE_ROW), 1, "", 0))
