@@ -1,6 +1,8 @@
 package parquet
 
 import (
+	"fmt"
+
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 	footer "github.com/parquet-go/parquet-go/format"
 
@@ -50,6 +52,17 @@ type sparseChunk struct {
 	OffsetIndexLength int32 `thrift:"5,optional"`
 	ColumnIndexOffset int64 `thrift:"6,optional"`
 	ColumnIndexLength int32 `thrift:"7,optional"`
+}
+
+func (in *input) checkHalfNulls() error {
+	for group := range in.groups {
+		for _, leaf := range in.leaves {
+			if chunk := in.chunk(group, leaf); chunk.NumValues > 0 && 2*chunk.Statistics.NullCount == chunk.NumValues {
+				return unfitError{fmt.Errorf("its statistics say that half of column %q is null in a row group, which iceberg-go 0.7 would skip", leaf.path)}
+			}
+		}
+	}
+	return nil
 }
 
 // withoutHalfNullStatistics takes an output's encoded footer.

@@ -9,6 +9,7 @@ import (
 	pq "github.com/parquet-go/parquet-go"
 
 	"github.com/quarrystone/tamp/format/parquet"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
@@ -66,4 +67,32 @@ func TestASortReservesMemoryForItsPages(t *testing.T) {
 	if err := w.Check(t.Context(), bytes.NewReader(file), int64(len(file))); err == nil || !strings.Contains(err.Error(), "of memory") {
 		t.Error(err)
 	}
+}
+
+func halfNullFile(t *testing.T) (*tampv1.TableSpec, *bytes.Reader) {
+	t.Helper()
+	type row struct {
+		K int64  `parquet:"k"`
+		V *int64 `parquet:"v,optional"`
+	}
+	tb := newTable("k")
+	tb.mustPut(t, fileWith(t, []row{{1, new(int64(1))}, {2, nil}}))
+	tb.spec.Iceberg = &tampv1.Iceberg{}
+	return tb.spec, bytes.NewReader(tb.store.Object(tb.runs[0].Files[0].Path))
+}
+
+func TestPublishingFindsAnOlderHalfNullFile(t *testing.T) {
+	spec, file := halfNullFile(t)
+	if err := parquet.CheckPublished(t.Context(), spec, file, file.Size()); !errors.Is(err, worker.ErrUnfit) || !strings.Contains(err.Error(), "half") {
+		t.Error(err)
+	}
+}
+
+func TestKnownBugAPublishedTableTakesAWritersOwnHalfNullFile(t *testing.T) {
+	spec, file := halfNullFile(t)
+	var wrong error
+	if _, _, err := parquet.Describe(spec, file, file.Size()); err == nil {
+		wrong = errors.New("a file that iceberg-go 0.7 would misread is taken")
+	}
+	known.Bug(t, wrong)
 }

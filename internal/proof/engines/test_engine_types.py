@@ -165,10 +165,7 @@ def test_iceberg_go_is_refused_the_tables_that_it_would_misread(name: str, monke
     check(name + "_required", filters, [by_go])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a file from before the table was published counts its nulls"
-)
-def test_known_bug_iceberg_go_under_another_name_skips_older_half_null_files(name: str) -> None:
+def test_publishing_rewrites_older_half_null_files(name: str) -> None:
     rows = rows_of(pa.int64(), [1, None])
     client.create_table(name, rows.schema, sort_by=["id"])
     client.append(name, rows)

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"log"
 	"os"
+	"strings"
 
 	"github.com/apache/arrow-go/v18/arrow/ipc"
 	"github.com/apache/iceberg-go"
@@ -20,17 +21,18 @@ import (
 )
 
 func main() {
-	if err := run(context.Background(), os.Args[1], os.Args[2], os.Args[3:]); err != nil {
+	err := run(context.Background(), os.Args[1], os.Args[2], os.Args[3:])
+	// Under its own name, this release is refused any table that may have nulls.
+	if err != nil && strings.Contains(err.Error(), "upgrade to 0.8") && os.Getenv("OWN_NAME") == "" {
+		err = run(context.Background(), os.Args[1], os.Args[2], os.Args[3:], rest.WithHeaders(map[string]string{"User-Agent": "goengine"}))
+	}
+	if err != nil {
 		log.Fatal(err)
 	}
 }
 
-func run(ctx context.Context, verb, name string, args []string) error {
-	options := []rest.Option{rest.WithOAuthToken(os.Getenv("TOKEN"))}
-	// Under its own name, this release is refused any table that may have nulls.
-	if os.Getenv("OWN_NAME") == "" {
-		options = append(options, rest.WithHeaders(map[string]string{"User-Agent": "goengine"}))
-	}
+func run(ctx context.Context, verb, name string, args []string, options ...rest.Option) error {
+	options = append(options, rest.WithOAuthToken(os.Getenv("TOKEN")))
 	catalog, err := rest.NewCatalog(ctx, "tamp", os.Getenv("CATALOG"), options...)
 	if err != nil {
 		return err
