@@ -33,6 +33,8 @@ func (*icebergCmd) Help() string {
 
 func (c *icebergCmd) Run(ctx context.Context, out *console) (err error) {
 	defer heap.Tune(heap.CoordinatorGrowthBytes)()
+	// Sorts leave garbage as large as their pages, so a heap that could double would pass the manual's bound.
+	defer heap.Cap(max(2*uint64(c.CacheSize+c.AppendMemory), 512<<20))()
 	var stores roster.Connection
 	defer stores.Close()
 	config := iceberg.Config{

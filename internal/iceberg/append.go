@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format/parquet"
@@ -34,14 +35,9 @@ func (s *Server) append(ctx context.Context, c *caller, table *tampv1.Table, sna
 	}
 	defer ingest.Close()
 	// No earlier request can commit now, so until this one tries, a failure has changed nothing.
-	runs, err := s.convert(ctx, ingest, table, snapshots)
-	switch {
-	case errors.Is(err, manifests.ErrRefused):
-		return badRequest("%v", err)
-	case errors.Is(err, manifests.ErrLost):
-		return badRequest("the append is refused, and staged files last only as long as the load that gave their location; load the table again: %v", err)
-	case err != nil, len(runs) == 0:
-		return err
+	runs, err := s.convert(ctx, ingest, ingest.Lease.Lease, table, snapshots)
+	if err != nil || len(runs) == 0 {
+		return blameEngine(err)
 	}
 	ctx, cancel = bounded(ctx)
 	defer cancel()
@@ -51,6 +47,41 @@ func (s *Server) append(ctx context.Context, c *caller, table *tampv1.Table, sna
 		return outcomeUnknown(err) // Even a late one may have made way for a repeat.
 	}
 	return nil
+}
+
+// rehearse looks for what would refuse an append once its table had some columns, which cannot be taken back. Its uploads are orphans.
+func (s *Server) rehearse(ctx context.Context, c *caller, table *tampv1.Table, columns *tampv1.TableSpec, snapshots []snapshot) error {
+	ctx, cancel := context.WithTimeout(ctx, MaxRequestTime)
+	defer cancel()
+	ingest, snapshots, err := claim(ctx, c, table, snapshots)
+	if err != nil {
+		return err
+	}
+	defer ingest.Close()
+	lease := proto.CloneOf(ingest.Lease.Lease)
+	lease.Table.FormatOptions, lease.Table.Schema = columns.GetFormatOptions(), columns.GetSchema()
+	runs, err := s.convert(ctx, ingest, lease, table, snapshots)
+	if err != nil || table.GetRetention() == nil {
+		return blameEngine(err)
+	}
+	first, _ := table.GetJoining().HomeOf("", table.GetRetention().GetCutoff())
+	for _, run := range runs {
+		if run.GetWindow() < first {
+			return badRequest("the append is refused: window %d has expired, and the table's retention keeps those from %d on", run.GetWindow(), first)
+		}
+	}
+	return nil
+}
+
+// blameEngine takes the error of a conversion.
+func blameEngine(err error) error {
+	switch {
+	case errors.Is(err, manifests.ErrRefused):
+		return badRequest("%v", err)
+	case errors.Is(err, manifests.ErrLost):
+		return badRequest("the append is refused, and staged files last only as long as the load that gave their location; load the table again: %v", err)
+	}
+	return err
 }
 
 // unclaimed is for an append that fails before its claim. An earlier copy of the request may have committed,
@@ -119,7 +150,7 @@ func claimEach(ctx context.Context, ingest *client.Ingest, snapshots []snapshot)
 }
 
 // convert stores the staged rows as the table's own files.
-func (s *Server) convert(ctx context.Context, ingest *client.Ingest, table *tampv1.Table, snapshots []snapshot) ([]*tampv1.Run, error) {
+func (s *Server) convert(ctx context.Context, ingest *client.Ingest, lease *tampv1.Lease, table *tampv1.Table, snapshots []snapshot) ([]*tampv1.Run, error) {
 	bucket, err := s.bucketAt(ingest.Location())
 	if err != nil {
 		return nil, err
@@ -144,7 +175,7 @@ func (s *Server) convert(ctx context.Context, ingest *client.Ingest, table *tamp
 				return err
 			}
 			defer s.converting.end()
-			runs[i], err = convertFile(ctx, bucket, s.budget.Within(worker.NewTask(ingest.Lease.Lease, bucket.Store, ingest)), file, strconv.Itoa(i))
+			runs[i], err = convertFile(ctx, bucket, s.budget.Within(worker.NewTask(lease, bucket.Store, ingest)), file, strconv.Itoa(i))
 			return err
 		})
 	}

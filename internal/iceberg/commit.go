@@ -1,6 +1,7 @@
 package iceberg
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"regexp"
@@ -13,9 +14,10 @@ import (
 
 type commitRequest struct {
 	Requirements []struct {
-		Type string `json:"type"`
-		UUID string `json:"uuid"`
-		Ref  string `json:"ref"`
+		Type     string `json:"type"`
+		UUID     string `json:"uuid"`
+		Ref      string `json:"ref"`
+		SchemaID int64  `json:"current-schema-id"`
 	} `json:"requirements"`
 	Updates []update `json:"updates"`
 }
@@ -43,6 +45,8 @@ type snapshot struct {
 type change struct {
 	schema  *metadata.Type
 	appends []snapshot
+	// knownSchema is the id of the one that the engine had, if it says.
+	knownSchema *int64
 }
 
 func commitFailed(reason string) *failure {
@@ -70,7 +74,7 @@ func (s *Server) commit(r *request) error {
 	wanted, err := body.change(metadata.UUID(found))
 	if err == nil && (wanted.schema != nil || wanted.appends != nil) {
 		before := found
-		if found, err = declareColumns(r, found, wanted.schema); err == nil && found.GetId() != before.GetId() {
+		if found, err = s.declareColumns(r, found, wanted); err == nil && found.GetId() != before.GetId() {
 			err = errDropped
 		}
 		if err != nil && wanted.appends != nil {
@@ -112,7 +116,9 @@ func (c *commitRequest) change(uuid string) (wanted change, _ error) {
 			if required.Ref != "main" {
 				return wanted, unsupported("a Tamp table has no branch but main")
 			}
-		case "assert-last-assigned-field-id", "assert-current-schema-id", "assert-last-assigned-partition-id", "assert-default-spec-id", "assert-default-sort-order-id":
+		case "assert-current-schema-id":
+			wanted.knownSchema = cmp.Or(wanted.knownSchema, &required.SchemaID)
+		case "assert-last-assigned-field-id", "assert-last-assigned-partition-id", "assert-default-spec-id", "assert-default-sort-order-id":
 		default:
 			return wanted, unsupported("Tamp cannot check the requirement %.100q", required.Type)
 		}
@@ -167,15 +173,18 @@ func (s *snapshot) checkAppend(earlier []snapshot) error {
 	return nil
 }
 
-// declareColumns gives a table the schema that an engine wants or, if that is nil, the one by which it has written its files.
-func declareColumns(r *request, table *tampv1.Table, wanted *metadata.Type) (*tampv1.Table, error) {
+// declareColumns gives a table the schema that an engine wants or, if it names none, the one by which it has written its files.
+func (s *Server) declareColumns(r *request, table *tampv1.Table, wanted change) (*tampv1.Table, error) {
 	shape, err := metadata.ShapeOf(table.GetSpec())
 	if err != nil {
 		return nil, err
 	}
 	after := shape.Schema
-	if wanted != nil {
-		if after, err = shape.WithColumns(wanted); err != nil {
+	if wanted.schema != nil {
+		after, err = shape.WithColumns(wanted.schema)
+		if err != nil && after == shape.Schema && wanted.knownSchema != nil && *wanted.knownSchema != int64(shape.SchemaID) {
+			return nil, outcomeUnknown(fmt.Errorf("the table has changed since it was loaded, and has these columns and others: %w", err))
+		} else if err != nil {
 			return nil, unsupported("the schema was not changed, or has changed since it was loaded: %v", err)
 		}
 	}
@@ -184,6 +193,11 @@ func declareColumns(r *request, table *tampv1.Table, wanted *metadata.Type) (*ta
 	}
 	request := &tampv1.DeclareSchemaRequest{Table: table.GetSpec().GetName(), Id: table.GetId(), Columns: &tampv1.TableSpec{}, AsStored: true}
 	request.Columns.FormatOptions, request.Columns.Schema = after.Texts()
+	if after != shape.Schema && wanted.appends != nil {
+		if err := s.rehearse(r.Context(), r.caller, table, request.Columns, wanted.appends); err != nil {
+			return nil, err
+		}
+	}
 	ctx, cancel := bounded(r.Context())
 	defer cancel()
 	answer, err := r.caller.DeclareSchema(ctx, request)

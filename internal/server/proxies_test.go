@@ -1,20 +1,11 @@
 package server_test
 
 import (
-	"bytes"
-	"context"
 	"errors"
 	"fmt"
-	"io"
-	"log"
 	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 
 	"google.golang.org/grpc/codes"
@@ -23,102 +14,17 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/internal/proof/fakes/proxy"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// A proxy adds TLS and the root credential. Unless fault is nil, that answers every other try of each call.
-type proxy struct {
-	node *httputil.ReverseProxy
-	// losesVerdict has a session reset in place of its next word that a result is committed.
-	losesVerdict atomic.Bool
-
-	mu     sync.Mutex
-	fault  func(http.ResponseWriter)
-	acted  bool
-	tries  map[string]int
-	copies []func()
-}
-
-func behindProxy(t *testing.T, s *secured) (*proxy, *client.Client) {
+func behindProxy(t *testing.T, s *secured) (*proxy.Proxy, *client.Client) {
 	t.Helper()
-	p := &proxy{tries: map[string]int{}}
-	upstream := &http.Transport{TLSClientConfig: s.tls.Clone(), Protocols: &http.Protocols{}}
-	upstream.Protocols.SetHTTP2(true)
-	p.node = &httputil.ReverseProxy{Transport: upstream, ErrorLog: log.New(io.Discard, "", 0), Rewrite: func(r *httputil.ProxyRequest) {
-		r.SetURL(&url.URL{Scheme: "https", Host: s.addresses[len(s.addresses)-1]})
-		r.Out.Header.Set("Authorization", "Bearer "+s.secrets["root"])
-	}}
-	front := httptest.NewUnstartedServer(p)
-	front.Config.Protocols = &http.Protocols{}
-	front.Config.Protocols.SetUnencryptedHTTP2(true)
-	front.Start()
-	c, err := client.New(client.Config{Addresses: []string{front.Listener.Addr().String()}})
+	p := proxy.Start(t, s.addresses[len(s.addresses)-1], s.tls, s.secrets["root"])
+	c, err := client.New(client.Config{Addresses: []string{p.Address}})
 	check(t, err)
-	t.Cleanup(func() { _ = c.Close(); front.Close(); upstream.CloseIdleConnections() })
+	t.Cleanup(func() { _ = c.Close() })
 	return p, c
-}
-
-func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if strings.HasSuffix(r.URL.Path, "/Status") || strings.HasSuffix(r.URL.Path, "/ListAddresses") {
-		p.node.ServeHTTP(w, r) // The client makes these by itself.
-		return
-	}
-	p.mu.Lock()
-	p.tries[r.URL.Path]++
-	fault, acted := p.fault, p.acted
-	if p.tries[r.URL.Path]%2 == 0 {
-		fault = nil
-	}
-	p.mu.Unlock()
-	if isSession := strings.HasSuffix(r.URL.Path, "/Session"); isSession && fault != nil {
-		fault(w)
-		return
-	} else if isSession {
-		p.node.ServeHTTP(verdictLoser{w, p}, r)
-		return
-	}
-	body, _ := io.ReadAll(r.Body)
-	kept := r.Clone(context.WithoutCancel(r.Context()))
-	forward := func() *http.Response {
-		request, answer := kept.Clone(kept.Context()), httptest.NewRecorder()
-		request.Body = io.NopCloser(bytes.NewReader(body))
-		p.node.ServeHTTP(answer, request)
-		return answer.Result()
-	}
-	unheard := func() { _ = forward().Body.Close() }
-	p.mu.Lock()
-	p.copies = append(p.copies, unheard)
-	p.mu.Unlock()
-	if fault != nil {
-		if acted {
-			unheard()
-		}
-		fault(w)
-		return
-	}
-	answer := forward()
-	defer answer.Body.Close()
-	w.Header().Set("Content-Type", "application/grpc")
-	_ = http.NewResponseController(w).Flush()
-	_, _ = io.Copy(w, answer.Body)
-	for _, name := range []string{"Grpc-Status", "Grpc-Message", "Grpc-Status-Details-Bin"} {
-		w.Header()[http.TrailerPrefix+name] = slices.Concat(answer.Header[name], answer.Trailer[name])
-	}
-}
-
-type verdictLoser struct {
-	http.ResponseWriter
-	proxy *proxy
-}
-
-func (v verdictLoser) Unwrap() http.ResponseWriter { return v.ResponseWriter }
-
-func (v verdictLoser) Write(frames []byte) (int, error) {
-	// A verdict begins with its kind, and then the tag of its version.
-	if bytes.Contains(frames, []byte{0x08, byte(tampv1.VerdictKind_VERDICT_KIND_COMMITTED), 0x10}) && v.proxy.losesVerdict.Swap(false) {
-		panic(http.ErrAbortHandler)
-	}
-	return v.ResponseWriter.Write(frames)
 }
 
 func parquetSpec(name string) *tampv1.TableSpec {
@@ -143,40 +49,77 @@ func changeAndDrop(t *testing.T, c *client.Client, name string) {
 	check(t, c.DropTable(t.Context(), name, table.GetId()))
 }
 
+// administer makes the other plain calls that change something. A call that took effect must not hear that it was refused.
+func administer(t *testing.T, c *client.Client, name string, round uint64) {
+	t.Helper()
+	ctx := t.Context()
+	tookEffect := func(call string, heard error, holds bool) {
+		t.Helper()
+		if !holds || heard != nil && !errors.Is(heard, client.ErrUnknown) {
+			t.Fatalf("in round %d, %s heard %v, and took effect: %v", round, call, heard, holds)
+		}
+	}
+	spec := parquetSpec(name)
+	spec.Policy = &tampv1.Policy{OwnPlanner: new(true)}
+	table, err := c.CreateTable(ctx, spec)
+	check(t, err)
+	runs := []*tampv1.Run{{Files: []*tampv1.File{{Path: name + "/0", Bytes: 1, Rows: 1}}}, {Files: []*tampv1.File{{Path: name + "/1", Bytes: 1, Rows: 1}}}}
+	_, heard := c.Import(ctx, &tampv1.ImportRequest{Table: name, Id: table.GetId(), Runs: runs})
+	listing, err := c.List(ctx, &tampv1.ListFilesRequest{Table: name})
+	tookEffect("Import", heard, err == nil && len(listing.GetRuns()) == 2)
+
+	_, heard = c.SubmitJob(ctx, name, listing.GetRuns()...)
+	jobs, err := c.ListJobs(ctx, &tampv1.ListJobsRequest{Table: name})
+	tookEffect("SubmitJob", heard, err == nil && len(jobs.GetJobs()) == 1)
+	heard = c.CancelJob(ctx, name, jobs.GetJobs()[0].GetJob().GetId())
+	jobs, err = c.ListJobs(ctx, &tampv1.ListJobsRequest{Table: name})
+	tookEffect("CancelJob", heard, err == nil && len(jobs.GetJobs()) == 0)
+
+	_, heard = c.DeleteRows(ctx, &tampv1.DeleteRowsRequest{Table: name, Keys: []*tampv1.KeyRange{{MinKey: []byte{}}}})
+	deletions, err := c.ListDeletions(ctx, &tampv1.ListDeletionsRequest{Table: name})
+	tookEffect("DeleteRows", heard, err == nil && len(deletions.GetDeletions()) == 1)
+	_, heard = c.CancelDeletion(ctx, name, deletions.GetDeletions()[0])
+	after, err := c.ListDeletions(ctx, &tampv1.ListDeletionsRequest{Table: name})
+	tookEffect("CancelDeletion", heard, err == nil && after.GetDeletions()[0].GetState() == tampv1.DeletionState_DELETION_STATE_CANCELLED)
+
+	_, heard = c.AlterTable(ctx, &tampv1.AlterTableRequest{Table: name, Drop: &tampv1.Cells{All: true}})
+	listing, err = c.List(ctx, &tampv1.ListFilesRequest{Table: name})
+	tookEffect("a drop of cells", heard, err == nil && len(listing.GetRuns()) == 0)
+	heard = c.DropEmptyTable(ctx, name, table.GetId())
+	tables, err := c.ListTables(ctx, name)
+	tookEffect("DropEmptyTable", heard, err == nil && len(tables) == 0)
+
+	isListed := func() bool {
+		all, err := c.ListCredentials(ctx)
+		check(t, err)
+		return slices.ContainsFunc(all, func(each *tampv1.Credential) bool { return each.GetName() == name && !each.GetRevoked() })
+	}
+	tookEffect("CreateCredential", c.CreateCredential(ctx, name, tampv1.Role_ROLE_READER, client.NewSecret()), isListed())
+	tookEffect("RevokeCredential", c.RevokeCredential(ctx, name), !isListed())
+
+	settings, heard := c.Configure(ctx, &tampv1.Settings{DeleteDelayMs: 600_000 + round})
+	tookEffect("Configure", heard, settings.GetDeleteDelayMs() == 600_000+round)
+}
+
 func TestNoAnswerOfAProxyEndsAPlainCall(t *testing.T) {
 	p, c := behindProxy(t, startSecured(t, 2, client.InitOptions{Shards: 1, Replicas: 1}))
-	faults := []func(http.ResponseWriter){
-		func(http.ResponseWriter) { panic(http.ErrAbortHandler) },
-		func(w http.ResponseWriter) {
-			w.Header().Set("Content-Type", "application/grpc")
-			_, _ = w.Write([]byte{0, 0, 0, 0, 9, 1}) // Part of a message.
-		},
-	}
-	for i, code := range []int{200, 400, 401, 403, 404, 413, 429, 500, 502} {
-		faults = append(faults, func(w http.ResponseWriter) {
-			w.WriteHeader(code)
-			fmt.Fprint(w, []string{"<html>No</html>", "", `{"error":"no"}`}[i%3])
-		})
-	}
+	faults := proxy.Faults()
 	for i := range 2 * len(faults) {
-		p.mu.Lock()
-		p.fault, p.acted = faults[i/2], i%2 == 1
-		p.mu.Unlock()
+		p.Answer(faults[i/2], i%2 == 1)
 		changeAndDrop(t, c, fmt.Sprint("t", i))
+		administer(t, c, fmt.Sprint("a", i), uint64(i))
 	}
 }
 
 func TestNoAnswerOfAProxyEndsACommit(t *testing.T) {
 	p, c := behindProxy(t, startSecured(t, 2, client.InitOptions{Shards: 1, Replicas: 1}))
 	for i, code := range []int{400, 401, 403, 404, 502} {
-		p.mu.Lock()
-		p.fault = func(w http.ResponseWriter) { w.WriteHeader(code) }
-		p.mu.Unlock()
+		p.Answer(func(w http.ResponseWriter) { w.WriteHeader(code) }, false)
 		ingest, err := c.BeginIngest(t.Context(), "t")
 		check(t, err)
-		p.losesVerdict.Store(true)
+		p.LosesVerdict.Store(true)
 		version, err := ingest.Commit(t.Context(), &tampv1.Run{Files: []*tampv1.File{{Path: ingest.Path("0"), Bytes: 1, Rows: 1}}})
-		if ingest.Close(); err != nil || version != uint64(i+1) || p.losesVerdict.Load() {
+		if ingest.Close(); err != nil || version != uint64(i+1) || p.LosesVerdict.Load() {
 			t.Errorf("after a reset and a %d, commit %d got version %d and %v", code, i+1, version, err)
 		}
 	}
@@ -187,12 +130,10 @@ func TestABareDenialIsNoVerdictOnAChange(t *testing.T) {
 	p, c := behindProxy(t, s)
 	table, err := c.GetTable(t.Context(), "t")
 	check(t, err)
-	p.mu.Lock()
-	p.acted, p.fault = true, func(w http.ResponseWriter) {
+	p.Answer(func(w http.ResponseWriter) {
 		w.Header().Set("Content-Type", "application/grpc")
 		w.Header().Set("Grpc-Status", "16")
-	}
-	p.mu.Unlock()
+	}, true)
 	if err := c.DropTable(t.Context(), "t", table.GetId()); !errors.Is(err, client.ErrUnknown) {
 		t.Errorf("a drop that was carried out was told: %v", err)
 	}
@@ -204,11 +145,7 @@ func TestLateCopiesOfChangesLeaveASuccessorAlone(t *testing.T) {
 	changeAndDrop(t, c, "m")
 	before, err := s.root.CreateTable(t.Context(), parquetSpec("m"))
 	check(t, err)
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for _, send := range p.copies {
-		send()
-	}
+	p.RepeatAll()
 	after, err := s.root.GetTable(t.Context(), "m")
 	if check(t, err); after.GetRevision() != before.GetRevision() || !proto.Equal(after.GetSpec(), before.GetSpec()) {
 		t.Errorf("%v became %v", before, after)

@@ -8,6 +8,8 @@
 
 **Fix.** It reserves them, and frees them before it gives the room back. A file with pages of up to 1.5 times `--append-memory` runs alone. The same appends now peak at 1,737 MiB. Reserving alone left the peak as it was.
 
+One later run in three still took 2,350 MiB, since the heap could double before its garbage was collected. The catalog now gives Go a limit of twice its two budgets, or 512 MiB if that is more.
+
 **Cost.** A file with larger pages is refused, with the memory that it needs.
 
 **Test.** `TestASortReservesMemoryForItsPages`.

@@ -52,7 +52,7 @@ func TestEngines(t *testing.T) {
 	goEngine := filepath.Join(t.TempDir(), "goengine")
 	run(t, nil, "go", "-C", "goengine", "build", "-o", goEngine)
 	// With next to no delete delay, only editions keep the files that an engine reads.
-	cluster := must(local.Start(t.Context(), local.Config{TLS: true, Shards: 1, Workers: 1, Settings: &tampv1.Settings{DeleteDelayMs: 1, ShipEveryMs: 1000}}))(t)
+	cluster := must(local.Start(t.Context(), local.Config{TLS: true, Nodes: 4, Replicas: 3, Shards: 1, Workers: 1, Settings: &tampv1.Settings{DeleteDelayMs: 1, ShipEveryMs: 1000}}))(t)
 	defer cluster.Close()
 	catalogs := []*local.Process{must(cluster.AddIceberg(t.Context()))(t), must(cluster.AddIceberg(t.Context()))(t)}
 	defer func() {
@@ -64,7 +64,7 @@ func TestEngines(t *testing.T) {
 		"AWS_EC2_METADATA_DISABLED=true", "AWS_REGION=us-east-1", "AWS_ENDPOINT_URL=" + cluster.Settings.Store.Endpoint,
 		"TAMP_CLUSTER=" + strings.Join(cluster.Addresses(), ","), "TAMP_CREDENTIAL=" + cluster.Admin.Credential, "TAMP_CA=" + cluster.Admin.CA,
 		"CATALOG=https://" + catalogs[0].Address, "OTHER_CATALOG=https://" + catalogs[1].Address, "TOKEN=" + must(secret.Read(cluster.Admin.Credential))(t),
-		"BALANCER=" + startBalancer(t, cluster), "REQUESTS_CA_BUNDLE=" + cluster.Admin.CA, "SSL_CERT_FILE=" + cluster.Admin.CA,
+		"BALANCER=" + startBalancer(t, cluster), "PROXIED=" + startProxied(t, cluster), "REQUESTS_CA_BUNDLE=" + cluster.Admin.CA, "SSL_CERT_FILE=" + cluster.Admin.CA,
 		"RUN_AS_TAMP=" + must(os.Executable())(t), "GO_ENGINE=" + goEngine, "PYTHONPATH=../../../python", "PYTHONDONTWRITEBYTECODE=1",
 	})
 	env = append(env, "TRINO="+startTrino(t, env, cluster.Admin.CA))

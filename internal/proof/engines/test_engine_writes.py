@@ -11,6 +11,7 @@ import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from pyarrow.fs import FileSelector
 from pyiceberg.exceptions import BadRequestError, CommitFailedException
 from pyiceberg.types import LongType, StringType
 from readers import Filter, catalog, check, cli, client, files, planning_catalog, publish, run, scanned, sql, typed
@@ -102,6 +103,25 @@ def test_a_transaction_that_grew_after_its_answer_was_lost(name: str, monkeypatc
     transaction.append(rows_of([1]))
     transaction.commit_transaction()
     assert ids_of(name) == [0, 1]
+
+
+@pytest.mark.parametrize("cause", ["parquet", "expired"])
+def test_a_refused_append_leaves_no_column(name: str, cause: str) -> None:
+    publish(name, EVENTS, window_by="at", window_length=7 * HOUR)
+    table = catalog().load_table(("default", name))
+    transaction = table.transaction()
+    transaction.update_schema().add_column("n", LongType()).commit()
+    transaction.append(rows_of([0]).append_column("n", pa.array([1])))
+    if cause == "expired":
+        cli("table", "retain", name, "24h", "--yes")
+    else:
+        staged = store().get_file_info(FileSelector(table.location().removeprefix("s3://"), recursive=True))
+        (file,) = (file for file in staged if file.path.endswith(".parquet"))
+        with store().open_output_stream(file.path) as damaged:
+            damaged.write(bytes(file.size))
+    with pytest.raises(BadRequestError, match=cause):
+        transaction.commit_transaction()
+    assert table.refresh().schema().column_names == EVENTS.names
 
 
 def test_every_type_is_created_and_written(name: str) -> None:
