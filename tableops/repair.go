@@ -79,7 +79,7 @@ type ReplaceReport struct {
 }
 
 // ReplaceFiles writes a quarantined run afresh, from sound copies and its other files, and puts that in its place.
-// In a large run, only the bad file is written.
+// In a large run, only the bad file is written. Files that are not quarantined are put back at their own paths, from exact copies.
 func (c Cluster) ReplaceFiles(ctx context.Context, o ReplaceOptions) (ReplaceReport, error) {
 	if len(o.Copies) == 0 {
 		return ReplaceReport{}, errors.New("nothing was changed: give a copy of each bad file")
@@ -103,13 +103,14 @@ func (c Cluster) ReplaceFiles(ctx context.Context, o ReplaceOptions) (ReplaceRep
 	if err != nil {
 		return ReplaceReport{}, err
 	}
-	if !isSetApart && !slices.ContainsFunc(o.Copies, func(given Copy) bool { return !hasBytesOf(given.Local, fileIn(run, given.Path)) }) {
-		return o.putBack(ctx, conn, table, run)
-	}
-	return o.replace(ctx, conn, table.Spec, run, copies)
+	return o.replace(ctx, conn, table, run, copies, isSetApart)
 }
 
-func (o ReplaceOptions) replace(ctx context.Context, conn *connection, spec *tampv1.TableSpec, run *tampv1.Run, copies map[string]string) (ReplaceReport, error) {
+func (o ReplaceOptions) replace(ctx context.Context, conn *connection, table *tampv1.Table, run *tampv1.Run, copies map[string]string, isSetApart bool) (ReplaceReport, error) {
+	spec := table.Spec
+	if !isSetApart {
+		run.Files = slices.DeleteFunc(run.Files, func(f *tampv1.File) bool { return copies[f.Path] == "" })
+	}
 	store, err := conn.openStore()
 	if err != nil {
 		return ReplaceReport{}, err
@@ -143,6 +144,12 @@ func (o ReplaceOptions) replace(ctx context.Context, conn *connection, spec *tam
 		if doubt != "" {
 			return ReplaceReport{}, markf(ErrUnprovenCopy, "nothing was changed: nothing shows that %s has the rows of %q, since %s", copies[old.Path], old.Path, doubt)
 		}
+	}
+	if !isSetApart {
+		if err := o.putBack(ctx, task, store, run.Files, files, copies); err != nil {
+			return ReplaceReport{}, err
+		}
+		return ReplaceReport{run.Files, table.Version}, nil
 	}
 	committing, cancel := conn.Bound(ctx)
 	defer cancel()
@@ -194,39 +201,6 @@ func narrowToQuarantined(ctx context.Context, conn *connection, table string, ru
 		}
 	}
 	return failing.GetMore(), err
-}
-
-func hasBytesOf(local string, old *tampv1.File) bool {
-	source, err := os.Open(local)
-	if err != nil {
-		return false
-	}
-	defer source.Close()
-	checksum, err := worker.Checksum(source)
-	size, seekErr := source.Seek(0, io.SeekCurrent)
-	return err == nil && seekErr == nil && sameBytes(old, &tampv1.File{Checksum: &checksum, Bytes: uint64(size)})
-}
-
-// putBack stores exact copies at their files' own paths. No merge may ever read such a file, and so quarantine it.
-func (o ReplaceOptions) putBack(ctx context.Context, conn *connection, table *tampv1.Table, run *tampv1.Run) (ReplaceReport, error) {
-	store, err := conn.openStore()
-	if err != nil {
-		return ReplaceReport{}, err
-	}
-	defer store.Close()
-	report := ReplaceReport{Version: table.Version}
-	for _, given := range o.Copies {
-		file := fileIn(run, given.Path)
-		source, err := os.Open(given.Local)
-		if err == nil {
-			err = errors.Join(store.Put(ctx, file.Path, source, int64(file.Bytes)), source.Close())
-		}
-		if err != nil {
-			return ReplaceReport{}, err
-		}
-		report.Files = append(report.Files, file)
-	}
-	return report, nil
 }
 
 var plainExtension = regexp.MustCompile(`^\.[A-Za-z0-9]{1,16}$`)

@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -113,6 +114,8 @@ type tableRestore struct {
 	// name and table are the new table's. table is nil until that exists.
 	name  string
 	table *tampv1.Table
+	// The path of a copy that does not match its checksum, if any.
+	damaged atomic.Pointer[string]
 }
 
 // findRestore leaves the vault for its caller to close.
@@ -234,6 +237,9 @@ func (r *tableRestore) run(ctx context.Context, image *catalog.Image) error {
 	}
 	if err != nil {
 		return marked{ErrUnfinished, err}
+	}
+	if path := r.damaged.Load(); path != nil {
+		return fmt.Errorf(`table %q is restored, but %q is a copy of a damaged file, and must be replaced or removed. "tamp verify --contents" finds any others`, r.name, *path)
 	}
 	return nil
 }

@@ -3,6 +3,8 @@ package tableops
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -15,6 +17,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/rules"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
+	"github.com/quarrystone/tamp/worker"
 )
 
 const (
@@ -119,6 +122,9 @@ func (r *tableRestore) copyBatch(ctx context.Context, store *s3store.Store, prod
 				if err := copyFile(copying, objects.(*s3store.Store), f, file.Path); err != nil {
 					return err
 				}
+				if err := r.noteIfDamaged(copying, objects.(*s3store.Store), file); err != nil {
+					return err
+				}
 				ingest.Progress()
 				done(1)
 				return nil
@@ -156,4 +162,20 @@ func copyFile(ctx context.Context, store *s3store.Store, f *tampv1.File, to stri
 		return err
 	}
 	return fmt.Errorf("%q is damaged: its bytes do not match the store's checksum. Put a sound copy at that path", f.Path)
+}
+
+// noteIfDamaged compares a copy with its own checksum. That goes on showing any damage, so the restore need not stop.
+func (r *tableRestore) noteIfDamaged(ctx context.Context, store *s3store.Store, f *tampv1.File) error {
+	if f.Checksum == nil {
+		return nil
+	}
+	if _, sum, err := store.Checksum(ctx, f.Path); err != nil || bytes.Equal(sum, binary.BigEndian.AppendUint32(nil, f.GetChecksum())) {
+		return err
+	}
+	_, err := hashOf(ctx, worker.NewTask(&tampv1.Lease{}, store, nil), f)
+	if _, bad := errors.AsType[*worker.BadInputError](err); bad {
+		r.damaged.Store(&f.Path)
+		return nil
+	}
+	return err
 }
