@@ -145,7 +145,7 @@ func (c *Catalog) importsBeforeIngest(t *Table) uint64 {
 
 // Releasable yields the unneeded objects that a table has now, until one may be another cluster's. The release of a later part would cover that.
 func (c *Catalog) Releasable(t *Table, partBytes int) iter.Seq[*tampv1.Unneeded] {
-	image, inDoubt := t.Image(), c.mayHaveBorrowed(t)
+	image, inDoubt := t.Image(), t.borrowed || c.mayHaveBorrowed(t)
 	return func(yield func(*tampv1.Unneeded) bool) {
 		for part := range image.Unneeded(partBytes) {
 			if inDoubt && slices.ContainsFunc(part.Paths, rules.NamedByTamp) || !yield(part) {
@@ -281,7 +281,8 @@ func (c *Catalog) importRuns(req *tampv1.ImportRequest) *wire.Outcome {
 		t.borrowingKnown = true
 	}
 	t.importedRuns += uint64(len(fresh))
-	t.borrowed = t.borrowed || len(fresh) > 0 && (c.isClone() || rules.Borrows(req))
+	nowLent := req.GetBorrowed() && t.importedRuns > 0 && c.Level() >= wire.Level4
+	t.borrowed = t.borrowed || nowLent || len(fresh) > 0 && (c.isClone() || rules.Borrows(req))
 	c.addRuns(t, rules.PackImported(fresh...), imported)
 	outcome.Table = t.Info()
 	return outcome

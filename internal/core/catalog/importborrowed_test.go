@@ -34,3 +34,22 @@ func TestNoFileThatAnEarlyReleaseMayHaveBorrowedIsReleasable(t *testing.T) {
 		}
 	}
 }
+
+// The source was cloned between two exports, and the second adds no run.
+func TestAFreshExportThatOnlyLendsTheFilesStopsTheirRelease(t *testing.T) {
+	c := newBackedUp()
+	c.cluster.Level = wire.Level4
+	run := &tampv1.Run{Files: []*tampv1.File{{Path: "other/a7682351/64/1-0.sst", Bytes: 1, Rows: 1}}}
+	c.do(&wire.Command{Op: &wire.Command_Import{Import: &tampv1.ImportRequest{Table: "t", Id: rules.MaxShards, Runs: []*tampv1.Run{run}, Borrowed: new(false)}}})
+	c.do(dropOf(c, &tampv1.Cells{}))
+	c.finishTidying()
+	condemnAll(c.Catalog)
+	c.do(&wire.Command{Op: &wire.Command_Collected{Collected: collectedThrough(c.Catalog, 1)}})
+	if parts := slices.Collect(c.Releasable(c.Table("t"), 1)); len(parts) != 1 {
+		t.Fatalf("at first it lists %v", parts)
+	}
+	c.do(&wire.Command{Op: &wire.Command_Import{Import: &tampv1.ImportRequest{Table: "t", Id: rules.MaxShards, Borrowed: new(true)}}})
+	if parts := slices.Collect(c.Releasable(c.Table("t"), 1)); len(parts) > 0 || !c.Table("t").Info().GetBorrowed() {
+		t.Errorf("it lists %v of %v", parts, c.Table("t").Info())
+	}
+}
