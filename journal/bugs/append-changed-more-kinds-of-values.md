@@ -6,4 +6,6 @@
 
 **Fix.** The series is kept whole, and the rest are refused. The checks still list known conversions, so others may remain.
 
+**A second try.** A model then found such bytes still cut in a whole frame, and in a column's `array`. Both are kept now. Of 23 other ways to hold NumPy's bytes, text and times, none changed a value.
+
 **Test.** Several in `python/tests/test_sources.py`.

@@ -9,7 +9,7 @@ from ._columns import is_view, stores
 from ._errors import BadDataError
 from ._kernels import copied, without_unused_categories
 from ._run import without_views
-from ._sources import check_aligned, check_duckdb, check_objects, check_polars, for_arrow
+from ._sources import check_aligned, check_duckdb, check_objects, check_polars, for_arrow, frame_for_arrow
 
 
 def as_table(rows: Any) -> pa.Table:
@@ -36,6 +36,7 @@ def _with_index(rows: Any) -> pa.Table:
     """pandas holds an evenly spaced index as a range, which Arrow would keep only as metadata."""
     pandas = sys.modules.get("pandas")
     if pandas and isinstance(rows, pandas.DataFrame):
+        rows = frame_for_arrow(rows)
         if all(name is None for name in rows.index.names):
             return _uncut(rows, pa.Table.from_pandas(rows))
         # An index that repeats a column, as set_index(drop=False) makes, needs no second copy.

@@ -23,6 +23,18 @@ def _is_of(library: str, value: object) -> bool:
     return any(kind.__module__.lstrip("_").partition(".")[0] == library for kind in type(value).__mro__)
 
 
+def _is_padded(dtype: Any) -> bool:
+    """Reports whether one of pandas' types is NumPy's bytes, which Arrow would end at their first zero."""
+    dtype = dtype if hasattr(dtype, "pyarrow_dtype") else getattr(dtype, "numpy_dtype", dtype)
+    return _is_of("numpy", dtype) and dtype.kind == "S"
+
+
+def frame_for_arrow(frame: Any) -> Any:
+    """Is for_arrow for each column of a pandas frame."""
+    padded = {name: object for name, dtype in frame.dtypes.items() if _is_padded(dtype)}
+    return frame.astype(padded) if padded and len(frame) else frame
+
+
 def for_arrow(name: str, values: Any) -> Any:
     """Returns a column in a form that pyarrow takes whole."""
     if isinstance(values, KeysView):
@@ -33,7 +45,7 @@ def for_arrow(name: str, values: Any) -> Any:
         check_polars(values.to_frame(str(name)))
         has_times = _polars_holds(values.dtype, lambda dtype: dtype.is_temporal())  # Python's have no nanoseconds.
         return pa.chunked_array([values.to_arrow()]) if has_times else values.to_list()
-    if _is_of("pandas", values) and _is_of("numpy", getattr(values, "dtype", None)) and values.dtype.kind == "S":
+    if _is_of("pandas", values) and _is_padded(getattr(values, "dtype", None)):
         values = values.to_numpy()
     if _is_of("numpy", values) and values.ndim == 1:
         if values.dtype.kind in "SU":  # It would end each at its first zero.

@@ -46,6 +46,13 @@ def test_a_column_keeps_its_values(given: Any, meant: list[Any]) -> None:
     assert as_table({"v": given})["v"].to_pylist() == meant
 
 
+def test_numpys_bytes_keep_their_zeros_in_a_frame_and_in_its_arrays() -> None:
+    values = [b"a\0b", b"\0c"]
+    frame = pd.DataFrame({"v": values}).astype("S4")
+    for rows in frame, frame.rename_axis("i"), {"v": frame["v"].array}:
+        assert as_table(rows)["v"].to_pylist() == values
+
+
 @pytest.mark.parametrize("given", [[DAY, 1.7e9], [DAY.date(), np.int64(20200102)], [STEP], [[STEP]]])
 def test_objects_that_would_become_other_times_are_refused(given: list[Any]) -> None:
     with pytest.raises(tamp.BadDataError, match="give them one type"):
