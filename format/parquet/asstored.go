@@ -26,7 +26,7 @@ type habits struct {
 }
 
 func (j *job) outputSchema() (*schema, error) {
-	p := &pass{ctx: j.ctx, progress: j.task.Progress, maxItems: j.maxItems(), reserve: j.task.ReserveMemory}
+	p := &pass{ctx: j.ctx, progress: j.task.Progress, maxItems: j.maxItems(), reserve: j.reserveBeside}
 	for _, in := range j.inputs {
 		if _, err := p.findNullLists(in); err != nil {
 			return nil, err

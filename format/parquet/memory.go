@@ -42,7 +42,12 @@ const (
 
 // reserve waits for memory. A conversion that needs all of conversionAllowance, or more, runs alone.
 func (j *job) reserve(bytes int64) (release func(), _ error) {
-	if j.allowance == nil {
+	switch {
+	case j.held > 0 && bytes > j.held:
+		return nil, outgrownError(max(bytes, min(2*j.held, j.task.MemoryLimit())))
+	case j.held > 0:
+		return func() {}, nil
+	case j.allowance == nil:
 		return j.task.ReserveMemory(j.ctx, bytes)
 	}
 	share := min(max(bytes, 0), conversionAllowance)
@@ -195,7 +200,7 @@ func (j *job) checkRowDigest(in *input, n need) error {
 	if in.declared == nil || in.declared.Digest == nil || in.declared.ColumnDigest != nil {
 		return nil
 	}
-	release, err := j.reserve(n.atOnce)
+	release, err := j.reserveBeside(n.atOnce)
 	if err != nil {
 		return err
 	}
@@ -209,7 +214,7 @@ func (j *job) checkRowDigest(in *input, n need) error {
 
 // rewrite replaces a file's bytes by a local copy with small pages. Its rows are checked later, with the others'.
 func (j *job) rewrite(in *input, before need) (after need, _ error) {
-	release, err := j.reserve(before.inTurn + passBytes)
+	release, err := j.reserveBeside(before.inTurn + passBytes)
 	if err != nil {
 		return need{}, err
 	}

@@ -37,7 +37,7 @@ type pass struct {
 	// progress may be nil.
 	progress func()
 	// reserve is set if the memory for reading a leaf by itself has not been reserved.
-	reserve func(context.Context, int64) (release func(), _ error)
+	reserve func(int64) (release func(), _ error)
 	schema  *schema
 	runs    [][]*input
 	rule    merging.Rule

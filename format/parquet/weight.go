@@ -153,7 +153,7 @@ func (p *pass) visit(in *input, leaf *node, each func(*column.Vector)) error {
 			return in.blame(err)
 		}
 		largest := slices.MaxFunc(costs, func(a, b column.Cost) int { return cmp.Compare(a.Memory, b.Memory) })
-		release, err := p.reserve(p.ctx, largest.Memory+batchBytes)
+		release, err := p.reserve(largest.Memory + batchBytes)
 		if err != nil {
 			return err
 		}

@@ -4,6 +4,9 @@
 
 **Cause,** from reading: a job decodes every input's footer before it reserves anything.
 
-**Not fixed.** A job may hold only one reservation, or two could wait for each other, and the footers are what says how much it needs. They need a budget of their own. That was not tried.
+**Fix.** A job may hold only one reservation, or two could wait for each other, and the footers are what says how much it needs. So once they pass 4 MiB, or a 64th of the budget, the job drops them,
+waits for what all its files would take at that rate, and starts again. If that proves too little, it does so again with at least twice as much, or the whole budget.
 
-**Test.** `TestKnownBugFootersAreKeptBeforeAnyMemoryIsReserved`.
+**Cost.** A job of wide files decodes its first few footers twice.
+
+**Test.** `TestAJobThatWaitsForMemoryHasOpenedOnlyAFewWideFiles`.
