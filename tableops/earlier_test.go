@@ -2,12 +2,10 @@ package tableops_test
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
-	"github.com/quarrystone/tamp/internal/proof/known"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -42,7 +40,7 @@ func earlierReaderTakes(t *testing.T, table string) bool {
 		SortBy  []string `json:"sort_by"`
 		Columns any      `json:"columns"`
 	}
-	decoder := json.NewDecoder(strings.NewReader(must(startCluster().Client.GetTable(t.Context(), table)).Spec.FormatOptions))
+	decoder := json.NewDecoder(strings.NewReader(must(startCluster().Client.List(t.Context(), &tampv1.ListFilesRequest{Table: table})).Table.Spec.FormatOptions))
 	decoder.DisallowUnknownFields()
 	return decoder.Decode(&options) == nil
 }
@@ -53,15 +51,13 @@ func TestAnEarlierReaderRefusesATableThatHasDroppedAColumn(t *testing.T) {
 	}
 }
 
-func TestKnownBugAReaderThatCannotHideDroppedColumnsGetsAListing(t *testing.T) {
+func TestAnEarlierReaderRefusesATableFromWhichTheFourthReleaseDroppedAColumn(t *testing.T) {
 	c := startCluster().Client
 	// This is how the last release left a table from which it dropped a column.
 	spec := must(c.GetTable(t.Context(), withDroppedColumn(t))).Spec
 	spec.Name, spec.FormatOptions = newName(), `{"sort_by":["k"],"columns":{"k":"INT64"}}`
 	must(c.CreateTable(t.Context(), spec))
-	var wrong error
 	if earlierReaderTakes(t, spec.Name) {
-		wrong = errors.New("it would show a column that was dropped before the upgrade")
+		t.Error("it would show a column that was dropped before the upgrade")
 	}
-	known.Bug(t, wrong)
 }

@@ -10,3 +10,16 @@ func (s *Schema) closedToEarlierReaders(options string) string {
 	}
 	return strings.TrimSuffix(options, "}") + `,"window_seconds":0}`
 }
+
+// OptionsForReaders closes the options of a table from which the fourth release has dropped columns. It leaves any others as they are.
+func OptionsForReaders(spec Spec) string {
+	options := spec.GetFormatOptions()
+	if !strings.HasPrefix(spec.GetSchema(), `{"evolved":true,"dropped":[`) || strings.HasSuffix(options, `,"window_seconds":0}`) {
+		return options
+	}
+	s, err := LoadDeclaration(spec)
+	if err != nil {
+		return options
+	}
+	return s.closedToEarlierReaders(s.options().String())
+}

@@ -8,8 +8,8 @@
 
 **Fix.** A listing for a copy is refused such a program if the table has dropped columns. A restore's table is created only if the cluster keeps its backup for it, which those programs never ask for.
 
-Their `scan` makes the same request as the last release's readers, which hide the column and must go on working. So the table's options get an empty tie, `"window_seconds":0`, which only the earlier programs refuse. A table from which the last release dropped a column lacks that until its schema next changes.
+Their `scan` makes the same request as the last release's readers, which hide the column and must go on working. So the table's options get an empty tie, `"window_seconds":0`, which only the earlier programs refuse. A table from which the last release dropped a column lacks that until its schema next changes, so the door adds it to each reader's listing.
 
 **Cost.** The third release's `table restore` no longer works on an upgraded cluster. Its Go programs can neither read nor write a table that has dropped a column.
 
-**Test.** `TestAnEarlierProgramCannotExportATableThatHasDroppedAColumn`, `TestAnEarlierProgramCannotRestoreATable`, `TestAnEarlierReaderRefusesATableThatHasDroppedAColumn`, and for what is left, `TestKnownBugAReaderThatCannotHideDroppedColumnsGetsAListing`.
+**Test.** `TestAnEarlierProgramCannotExportATableThatHasDroppedAColumn`, `TestAnEarlierProgramCannotRestoreATable`, `TestAnEarlierReaderRefusesATableThatHasDroppedAColumn`, `TestAnEarlierReaderRefusesATableFromWhichTheFourthReleaseDroppedAColumn`.

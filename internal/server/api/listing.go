@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/tamp/internal/columns"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/door"
 	"github.com/quarrystone/tamp/internal/core/rules"
@@ -132,6 +134,10 @@ func (s *Service) sendListing(head *tampv1.Listing, update catalog.Update, filte
 	head.Table, head.ChangesOnly = update.Info(), update.ChangesOnly
 	if isForCopy(filter) && head.Table.GetOpenDeletions() > 0 {
 		return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "a deletion is open, and the copy would keep its rows: wait for it, or cancel it")
+	}
+	if options := columns.OptionsForReaders(head.Table.GetSpec()); options != head.Table.GetSpec().GetFormatOptions() && !filter.Sequences && !filter.Unfinished {
+		head.Table = proto.CloneOf(head.Table)
+		head.Table.Spec.FormatOptions = options
 	}
 	if err := update.CheckRangeStart(filter); err != nil {
 		return badRequest(err)
