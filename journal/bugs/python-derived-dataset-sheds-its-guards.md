@@ -27,4 +27,5 @@ That leaves refusing unions. With a key in `_scan_options`, `pyarrow.dataset.dat
 And the union still counted 11,033,130 rows for 5,999,970, since pyarrow [counts a part of a file as the whole](python-count-of-overwritten-rows.md). That was undone.
 
 *A range of keys: now refused.* The dataset has a missing file for each way in which a row can lie outside the range, with that as its partition. The range's filter keeps a scan from opening those. A union that has dropped the filter fails at the first, whose path says why (`test_pyarrows_union_cannot_forget_a_range_of_keys`).
-It still drops a `where`, whose complement can take very many such files.
+A `where`, and a part of a joined cell, have such files too (`test_pyarrows_union_cannot_forget_a_where`). A complement can take very many, so only the first 32 are made. A union whose own filter skips all of those still forgets the `where`.
+One file that only the snapshot's filter skips would end that. It would need a second name for a column, and pyarrow's only other one, the position, means different columns in different files.

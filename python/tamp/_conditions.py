@@ -2,10 +2,12 @@
 
 import base64
 import functools
+import itertools
 import math
 import operator
-from collections.abc import Sequence
+from collections.abc import Callable, Iterator, Sequence
 from decimal import Decimal
+from typing import Any
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -13,6 +15,8 @@ import pyarrow.compute as pc
 from ._bounds import float_of, integer_of, scale_of
 from ._columns import plain
 from ._nodes import Message
+
+_MOST_KINDS = 32
 
 
 def filter_of(condition: Message, stored: pa.Schema, shown: pa.Schema) -> pc.Expression:
@@ -37,6 +41,37 @@ def filter_of(condition: Message, stored: pa.Schema, shown: pa.Schema) -> pc.Exp
     return column.is_valid() & (~passes if is_inverse else passes)
 
 
+def outside_of(condition: Message, stored: pa.Schema) -> list[pc.Expression]:
+    """Describes the first few kinds of row that fail a condition, each as pyarrow would a partition."""
+    kinds: Iterator[pc.Expression]
+    parts = (outside_of(part, stored) for part in condition["all"] or condition["any"])
+    if condition["all"]:
+        kinds = itertools.chain.from_iterable(parts)
+    elif condition["any"]:
+        kinds = (_joined(operator.and_, each) for each in itertools.product(*parts))
+    else:
+        kinds = _failing(condition, plain(stored.field(condition["column"]).type))
+    # Each kind of a long OR is long itself.
+    return list(itertools.islice(kinds, max(1, _MOST_KINDS // max(1, len(condition["any"]) // 4))))
+
+
+def _failing(test: Message, kind: pa.DataType) -> Iterator[pc.Expression]:
+    column, edges = pc.field(test["column"]), list(map(base64.b64decode, test["edges"]))
+    yield column.is_valid() if test["null"] else column.is_null()
+    if test["null"] or kind != _compared_as(kind, edges) or kind in (pa.float64(), pa.null()):
+        yield from (column == value for value in (False, True) if kind == pa.bool_())
+        return
+    gaps = edges[1:] if edges[:1] == [b""] else [b"", *edges]
+    if kind not in (pa.string(), pa.binary()):
+        for first, last in _integer_ranges(kind, gaps, 10 ** (test["scale"] - scale_of(kind))):
+            yield column == first if first == last else (column >= first) & (column <= last)
+        return
+    for low, high in _ranges(gaps):
+        first = pa.scalar(low, kind)
+        below = True if high is None else column < pa.scalar(high, kind)
+        yield column == first if high == low + b"\0" else (column >= first) & below
+
+
 def _compared_as(kind: pa.DataType, edges: Sequence[bytes]) -> pa.DataType:
     has_bytes = kind == pa.string() and any(edge.decode(errors="ignore").encode() != edge for edge in edges)
     if has_bytes or pa.types.is_fixed_size_binary(kind):
@@ -49,11 +84,14 @@ def _ranges(edges: Sequence[bytes]) -> list[tuple[bytes, bytes | None]]:
     return list(zip(edges[::2], [*edges[1::2], None], strict=False))
 
 
-def _any(tests: Sequence[pc.Expression]) -> pc.Expression:
+def _joined(by: Callable[[Any, Any], pc.Expression], tests: Sequence[pc.Expression]) -> pc.Expression:
     """Halving keeps a long list from overflowing Arrow's stack."""
-    if len(tests) <= 1:
-        return tests[0] if tests else pc.scalar(False)
-    return _any(tests[: len(tests) // 2]) | _any(tests[len(tests) // 2 :])
+    half = len(tests) // 2
+    return by(_joined(by, tests[:half]), _joined(by, tests[half:])) if half else tests[0]
+
+
+def _any(tests: Sequence[pc.Expression]) -> pc.Expression:
+    return _joined(operator.or_, tests) if tests else pc.scalar(False)
 
 
 def _float_from(column: pc.Expression, edge: bytes | None) -> pc.Expression:
@@ -74,6 +112,13 @@ def _text_in(column: pc.Expression, kind: pa.DataType, edges: Sequence[bytes]) -
 
 
 def _integer_in(column: pc.Expression, kind: pa.DataType, edges: Sequence[bytes], coarser: int) -> pc.Expression:
+    ranges = list(_integer_ranges(kind, edges, coarser))
+    points = [first for first, last in ranges if first == last]
+    tests = [(column >= first) & (column <= last) for first, last in ranges if first != last]
+    return _any([*tests, column.isin(pa.array(points, kind))] if points else tests)
+
+
+def _integer_ranges(kind: pa.DataType, edges: Sequence[bytes], coarser: int) -> Iterator[tuple[pa.Scalar, pa.Scalar]]:
     """INT96 is read in a coarser unit than its edges have."""
     if pa.types.is_decimal(kind):
         held = range(1 - 10**kind.precision, 10**kind.precision)
@@ -85,12 +130,10 @@ def _integer_in(column: pc.Expression, kind: pa.DataType, edges: Sequence[bytes]
         return pa.scalar(Decimal(f"{number}e-{kind.scale}") if pa.types.is_decimal(kind) else number, kind)
 
     def number_at(edge: bytes | None) -> int:
-        return held.stop if edge is None else min(max(-(-integer_of(edge) // coarser), held.start), held.stop)
+        if not edge:
+            return held.stop if edge is None else held.start
+        return min(max(-(-integer_of(edge) // coarser), held.start), held.stop)
 
-    points, tests = [], []
     for first, last in ((number_at(low), number_at(high) - 1) for low, high in _ranges(edges)):
-        if first == last:
-            points.append(value(first))
-        elif first < last:
-            tests.append((column >= value(first)) & (column <= value(last)))
-    return _any([*tests, column.isin(pa.array(points, kind))] if points else tests)
+        if first <= last:
+            yield value(first), value(last)

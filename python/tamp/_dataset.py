@@ -36,7 +36,7 @@ _KEPT_BYTES = 64 << 20
 # Each fragment has its own filesystem or none, but pyarrow crashes when asked for a dataset's that has none.
 UNUSED = pa.fs.LocalFileSystem()
 # The path of a missing file, which is all that an error will say of it.
-_FENCE = "/pyarrow's UnionDataset would forget a snapshot's range of keys. Use tamp.union"
+_FENCE = "/pyarrow's UnionDataset would forget a snapshot's range or filter. Use tamp.union"
 
 _Plain = ds.FileSystemDataset
 _Columns = Sequence[str] | Mapping[str, ds.Expression] | None
@@ -116,11 +116,13 @@ def _smallest(files: Sequence[File], opened: Mapping[File, ds.ParquetFileFragmen
     return {file.path for file, total in zip(by_size, totals, strict=True) if total <= room}
 
 
-def filtered(dataset: ds.Dataset, where: ds.Expression, stored: pa.Schema) -> ds.Dataset:
+def filtered(
+    dataset: ds.Dataset, where: ds.Expression, stored: pa.Schema, outside: Sequence[ds.Expression]
+) -> ds.Dataset:
     """Takes what files_dataset returned. pyarrow cannot compare the bounds of an extension."""
     if isinstance(dataset, _Files) and any(f.type != plain(f.type) for f in _fields_in(stored, where)):
         return dataset.in_memory(chosen(dataset.to_table(), where))
-    return dataset.filter(where)
+    return dataset.fenced(where, outside)
 
 
 def joined(parts: Sequence[ds.Dataset], schema: pa.Schema, *, for_view: bool) -> ds.Dataset:
@@ -172,6 +174,9 @@ class _Rows(_Unsliced, ds.InMemoryDataset):  # type: ignore[misc]
     def __init__(self, rows: pa.Table) -> None:
         super().__init__(unsliced(rows))
 
+    def fenced(self, expression: ds.Expression, outside: Sequence[ds.Expression]) -> ds.Dataset:
+        return type(self)(self.to_table(filter=expression))
+
     def replace_schema(self, schema: pa.Schema) -> ds.Dataset:
         return _Rows(_Unsliced.scanner(super().replace_schema(schema)).to_table())
 
@@ -186,6 +191,7 @@ class _Files(_Unsliced, ds.FileSystemDataset):  # type: ignore[misc]
     in_memory: type[ds.InMemoryDataset] = _Rows
     # The dataset and the filter that this one was made from, if any.
     _origin: tuple[ds.Dataset, ds.Expression] | None = None
+    _outside: Sequence[ds.Expression] = ()
 
     def __init__(self, fragments: Sequence[ds.Fragment], schema: pa.Schema, *others: Any) -> None:
         if any(map(has_nested_nulls, schema.types)):
@@ -222,6 +228,8 @@ class _Files(_Unsliced, ds.FileSystemDataset):  # type: ignore[misc]
 
         It has a missing file for each kind of row that is left out, which the filter keeps a scan from opening.
         """
+        if self._origin:
+            return self._origin[0].fenced(self._origin[1] & expression, [*self._outside, *outside])
         fences = [self.format.make_fragment(_FENCE, UNUSED, partition_expression=rows) for rows in outside]
         fences = [f for f in fences if not list(_Plain([f], self.schema, self.format).get_fragments(expression))]
         if not fences or self._names_floats(expression):
@@ -229,7 +237,7 @@ class _Files(_Unsliced, ds.FileSystemDataset):  # type: ignore[misc]
         whole = type(self).__new__(type(self))
         _Plain.__init__(whole, [*fences, *self.get_fragments()], self.schema, self.format, self.filesystem)
         filtered = whole.filter(expression)
-        filtered._origin = self, expression
+        filtered._origin, filtered._outside = (self, expression), outside
         return filtered
 
     @property

@@ -64,6 +64,11 @@ class Times:
             chosen &= column < _first_from(self.end, kind)
         return chosen
 
+    def outside(self, table: pa.Schema) -> list[ds.Expression]:
+        column, kind = ds.field(self.column), table.field(self.column).type
+        earlier = [] if self.start is None else [column < _first_from(self.start, kind)]
+        return earlier if self.end is None else [*earlier, column >= _first_from(self.end, kind)]
+
 
 def _first_from(seconds: int, kind: pa.DataType) -> pa.Scalar:
     """Returns the least value of a column that is not before a time."""

@@ -6,7 +6,7 @@ from typing import Protocol
 import pyarrow as pa
 import pyarrow.dataset as ds
 
-from ._conditions import filter_of
+from ._conditions import filter_of, outside_of
 from ._dataset import files_dataset, filtered
 from ._errors import Error
 from ._forks import refuse_a_fork
@@ -95,6 +95,8 @@ class Snapshot(Reader):
         where = windows = self._times and self._times.filter(self.schema, schema)
         if condition:
             where = filter_of(condition, self.schema, schema) & (True if windows is None else windows)
+        outside = self._times.outside(self.schema) if self._times and not for_view else []
+        outside += outside_of(condition, self.schema) if condition and not for_view else []
         int96 = (
             [name for name in tested_by(condition) if options.columns[name].startswith("INT96")] if condition else []
         )
@@ -111,8 +113,8 @@ class Snapshot(Reader):
             rows = read()
             if condition and int96 and any(with_nanos(opened[file], int96) is not None for file in files):
                 rows = read(passing=functools.partial(passing, condition, self.schema, int96))
-                return rows if windows is None else rows.filter(windows)
-            return rows if where is None else filtered(rows, where, self.schema)
+                return rows if windows is None else filtered(rows, windows, self.schema, outside)
+            return rows if where is None else filtered(rows, where, self.schema, outside)
 
         return lambda wanted: dataset(tuple(self._pruner.files_for(wanted) if wanted and self._pruner else self._files))
 

@@ -209,9 +209,28 @@ def test_pyarrows_union_cannot_forget_a_range_of_keys(client: tamp.Client, ends:
             ds.UnionDataset(dataset.schema, [dataset]).to_table()
 
 
+@pytest.mark.parametrize("ends", [{}, {"min_key": 0}])
+def test_pyarrows_union_cannot_forget_a_where(client: tamp.Client, ends: dict[str, Any]) -> None:
+    table = f"fenced_where_{len(ends)}"
+    rows = pa.table({"k": [1, 2, 3, 4], "v": [1, 2, 3, None], "s": list("abcd"), "b": [True, False, None, True]})
+    client.create_table(table, rows.schema, sort_by=["k"])
+    client.append(table, rows)
+    own = (ds.field("k") > 0) & (ds.field("v") > 0) & (ds.field("s") >= "a") & ds.field("b").is_valid()
+    counts = {"v = 2": 1, "v != 2": 2, "v IS NULL": 1, "v IS NULL OR v = 2": 2, "v IN (1, 3)": 2, "b = true": 2}
+    for where, count in (counts | {"s IN ('a', 'c')": 2, "s != 'b'": 3, "s > 'c' OR v < 2": 2}).items():
+        with client.snapshot(table, where=where, **ends) as snapshot:
+            dataset = snapshot.dataset()
+            assert dataset.count_rows() == len(dataset.sort_by("k").to_table()) == count, where
+            for wanted in None, own:
+                with pytest.raises(OSError, match="tamp.union"):
+                    print(where, wanted, ds.UnionDataset(dataset.schema, [dataset]).to_table(filter=wanted))
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="pyarrow's UnionDataset drops its children's filters")
-def test_known_bug_pyarrows_union_forgets_a_where(client: tamp.Client, table: str) -> None:
+def test_known_bug_pyarrows_union_forgets_a_long_where_if_it_filters_the_same_column(
+    client: tamp.Client, table: str
+) -> None:
     client.create_table(table, KEYS, sort_by=["k"])
-    client.append(table, of([1, 2]))
-    with client.snapshot(table, where="v = 2") as snapshot:
-        assert ds.UnionDataset(snapshot.schema, [snapshot.dataset()]).count_rows() == 1
+    client.append(table, of([98, 99]))
+    with client.snapshot(table, where=f"v IN {tuple(range(0, 100, 2))}") as snapshot:
+        assert ds.UnionDataset(snapshot.schema, [snapshot.dataset()]).count_rows(filter=ds.field("v") > 90) == 1
