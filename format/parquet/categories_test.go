@@ -2,12 +2,8 @@ package parquet_test
 
 import (
 	"bytes"
-	"errors"
 	"os"
 	"testing"
-
-	"github.com/quarrystone/tamp/internal/core/predicate"
-	"github.com/quarrystone/tamp/internal/proof/known"
 )
 
 // keepsBob deletes from a file that pyarrow wrote. It has rows for two users, and three in the dictionary of its column "user".
@@ -19,10 +15,6 @@ func keepsBob(t *testing.T, where string) bool {
 	tb := newTable("k")
 	tb.mustIngest(t, data)
 	tb.deleteRows(t, where, "", "")
-	file := tb.runs[0].Files[0]
-	if !predicate.MayMatch(tb.rewrite.Deletes[0].Condition, &predicate.File{MinKey: string(file.MinKey), MaxKey: string(file.MaxKey), Bounds: string(file.Bounds)}) {
-		return true // The leader would start no job.
-	}
 	if result, err := tb.tryMerge(tb.runs); err != nil {
 		t.Fatal(err)
 	} else if result.Unchanged {
@@ -42,15 +34,6 @@ func TestADeletedValueLeavesTheDictionaryOfAFileThatHasNoRowWithIt(t *testing.T)
 			t.Errorf("after a deletion of %s, the value is still in the file", where)
 		}
 	}
-}
-
-func TestKnownBugADeletedRowsValueStaysInAnotherFilesDictionary(t *testing.T) {
-	t.Parallel()
-	var wrong error
-	if keepsBob(t, "k = 4") {
-		wrong = errors.New("a file whose bounds rule the row out keeps its value in a dictionary")
-	}
-	known.Bug(t, wrong)
 }
 
 func TestADeletionByKeyClearsUnusedCategoriesToo(t *testing.T) {

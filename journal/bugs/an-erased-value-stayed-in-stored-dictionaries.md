@@ -8,8 +8,10 @@
 
 **Fix.** A deletion also rewrites a file in which any column has a category that no row has. Python no longer writes such entries.
 
-That is not the whole cure for files that are already stored or are imported. A deletion does not open a file whose bounds rule its rows out. Only a rewrite of every file with categories would do, and none was tried.
+That left the files whose bounds rule the rows out, which no deletion opened. So the leader now gives a job to each file that no deletion has read yet, if the table has categories, or has text and the file was imported.
 
-**Cost.** A deletion also reads the columns of categories, in each file that has none of its rows.
+**Still open.** Ordered categories are part of the column's type. A deletion has no fence outside its cells, so it opens no file there. And nothing tells a file that an older worker has read for a deletion from a clean one.
 
-**Test.** `TestADeletedValueLeavesTheDictionaryOfAFileThatHasNoRowWithIt`, and for what is left, `TestKnownBugADeletedRowsValueStaysInAnotherFilesDictionary`.
+**Cost.** In such a table a deletion reads every file that was written or imported since the last, and its forecast counts those. It waits if one of them is quarantined.
+
+**Tests.** `TestADeletedValueLeavesTheDictionaryOfAFileThatHasNoRowWithIt`, `test_a_deleted_value_leaves_the_categories_of_a_file_that_cannot_have_its_row`, `test_known_bug_a_deleted_value_stays_among_ordered_categories`.

@@ -187,3 +187,32 @@ def test_an_export_that_declares_no_marks_is_imported(
     assert "Imported 1 file" in command("import", "--edited", str(tmp_path / "manifest"))
     with client.snapshot(run["table"]) as snapshot:
         assert snapshot.dataset().to_table().to_pydict() == {"k": [1, 2], "v": ["low", "high"]}
+
+
+@pytest.mark.parametrize("declared", ["categories", "text"])
+def test_a_deleted_value_leaves_the_categories_of_a_file_that_cannot_have_its_row(
+    client: tamp.Client, command: Command, declared: str
+) -> None:
+    table, names = f"erased_from_{declared}", ["ann", "mia", "zoe"]
+    rows = pa.table({"k": [1, 2, 3], "user": pa.DictionaryArray.from_arrays([0, 1, 2], names)})
+    kind = pa.string() if declared == "text" else rows["user"].type
+    client.create_table(table, pa.schema({"k": pa.int64(), "user": kind}), sort_by=["k"])
+    upload(client, table, {"a/0.parquet": rows[:1], "b/0.parquet": rows[1:]})
+    assert "Imported 2 files" in command("import", "--prefix", f"lake/{table}", "--table", table)
+    command("resume", table)
+    client.delete_rows(table, tamp.column("k") == 2).wait(120)
+    with client.snapshot(table) as snapshot:
+        stored = [pq.read_table(file.path, filesystem=snapshot.filesystem)["user"].chunk(0) for file in snapshot.files]
+    assert [getattr(users, "dictionary", users).to_pylist() for users in stored] == [["ann"], ["zoe"]]
+    assert " 1 file" in command("table", "delete-rows", table, "--key=3", "--dry-run")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ordered categories are part of a column's type")
+def test_known_bug_a_deleted_value_stays_among_ordered_categories(client: tamp.Client, table: str) -> None:
+    rows = pa.table({"k": [1, 2], "user": pa.DictionaryArray.from_arrays([0, 1], ["ann", "mia"], ordered=True)})
+    client.create_table(table, rows.schema, sort_by=["k"])
+    client.append(table, rows)
+    client.delete_rows(table, tamp.column("k") == 2).wait(120)
+    with client.snapshot(table) as snapshot:
+        users = pq.read_table(snapshot.files[0].path, filesystem=snapshot.filesystem)["user"]
+    assert users.chunk(0).dictionary.to_pylist() == ["ann"]

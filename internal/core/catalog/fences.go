@@ -108,9 +108,15 @@ func cellsOverlap(a, b *tampv1.Cells) bool {
 	return minA <= maxB && minB <= maxA && (a.Partition == nil || b.Partition == nil || a.GetPartition() == b.GetPartition())
 }
 
-// mayHaveRows is false only if a file has none of a deletion's. Only the leader's planning asks, so the answer may get sharper at any level.
+// mayHaveRows is false only if a file has none of a deletion's, nor their values. Only the leader's planning asks, so the answer may get sharper at any level.
 func (t *tableState) mayHaveRows(d *wire.SavedDeletion, at Place, f *File) bool {
-	if at.Position > fenceOf(d) || f.Cleared >= d.Shown.Number || !d.Filter.HasKeysBetween(f.MinKey, f.MaxKey) {
+	if at.Position > fenceOf(d) || f.Cleared >= d.Shown.Number {
+		return false
+	}
+	if t.mayHaveOthersValues(f) {
+		return true
+	}
+	if !d.Filter.HasKeysBetween(f.MinKey, f.MaxKey) {
 		return false
 	}
 	_, seconds := t.HomeOf(at.Cell)

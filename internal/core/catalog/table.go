@@ -96,6 +96,7 @@ type cachedSpec struct {
 	appendOnly, restoring, ownPlanner bool
 	needs                             needs
 	windowSeconds                     int64
+	categories                        categories
 }
 
 func (t *tableState) setSpec(spec *tampv1.TableSpec) {
@@ -103,7 +104,7 @@ func (t *tableState) setSpec(spec *tampv1.TableSpec) {
 	t.spec, t.cached = spec, cachedSpec{
 		fullRunBytes: policy.GetFullRunBytes(), fanIn: policy.GetFanIn(), ownPlanner: policy.GetOwnPlanner(), needs: needsOf(spec),
 		appendOnly: spec.GetMergeRule() != tampv1.MergeRule_MERGE_RULE_NEWEST_WINS, restoring: spec.GetRestoring() != "",
-		windowSeconds: tiesOf(spec).WindowSeconds,
+		windowSeconds: tiesOf(spec).WindowSeconds, categories: categoriesOf(spec),
 	}
 }
 
