@@ -72,7 +72,7 @@ func (c *Client) planClone(ctx context.Context, o *CloneOptions, genesis *tampv1
 // finishClone comes after the nodes have their genesis, so that no backup is kept for a clone that a repeat would not find.
 func (c *Client) finishClone(ctx context.Context, options InitOptions, genesis *tampv1.Genesis) error {
 	if parent := options.Clone.Parent; parent != nil {
-		keep := &tampv1.KeepBackupRequest{Id: genesis.GetClonedFrom().GetBackup(), Uses: &tampv1.BackupUses{Clones: []uint64{genesis.GetClusterId()}}}
+		keep := &tampv1.KeepBackupRequest{Id: genesis.GetClonedFrom().GetBackup(), Uses: &tampv1.BackupUses{Clones: []uint64{genesis.GetClusterId()}}, MindsExports: true}
 		if err := parent.KeepBackup(ctx, keep); IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND) {
 			return fmt.Errorf("the parent does not have the backup %s: name the right parent, or empty the clone's data folders and start again", keep.Id)
 		} else if err != nil {

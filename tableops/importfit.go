@@ -30,6 +30,10 @@ func (t *importing) checkGoesOn(ctx context.Context, conn *connection) error {
 	case name == catalog.UnknownImport:
 		return fmt.Errorf("table %q has an unfinished import that an earlier release began, and nothing shows whether this manifest has all of it. "+
 			"End it by importing a manifest with only the table's spec, and then repeat the whole import before anything reads or writes the table", t.Name)
+	case name == catalog.LostImport && len(t.fresh) > 0:
+		return nil
+	case name == catalog.LostImport:
+		return t.otherManifest("a takeover has lost")
 	case !t.Covers(name, t.edited):
 		return t.otherManifest(fmt.Sprintf("is called %q, and may have files that this one lacks", name))
 	}

@@ -44,11 +44,6 @@ func (c Cluster) RemoveFile(ctx context.Context, o RemoveOptions) (RemoveReport,
 	if err != nil {
 		return RemoveReport{}, err
 	}
-	if !o.Force {
-		if err := checkNoStrayInputs(ctx, conn, table, o.Path); err != nil {
-			return RemoveReport{}, err
-		}
-	}
 	request := remote.AlterationOf(table)
 	cell := &tampv1.Cells{Partition: &run.Partition, MinWindow: &run.Window, MaxWindow: &run.Window}
 	request.Remove = &tampv1.FileRemoval{Path: o.Path, In: cell, Force: o.Force, DryRun: o.DryRun}

@@ -219,8 +219,9 @@ func (r *tableRestore) run(ctx context.Context, image *catalog.Image) error {
 	if committed == 0 {
 		err = r.create(ctx, image, producer)
 	}
-	if err == nil {
-		err = r.renewUse(ctx) // Until the table was there, the end of an earlier restore to its name could end the use.
+	if err == nil && r.at.IsZero() {
+		// Until the table was there, the end of an earlier restore to its name could end the use.
+		err = r.use(ctx, &tampv1.KeepBackupRequest{Id: r.source()})
 	}
 	if err == nil {
 		err = r.fill(ctx, producer, batches, committed)
@@ -318,29 +319,9 @@ func (r *tableRestore) use(ctx context.Context, request *tampv1.KeepBackupReques
 
 // release ends every use under the new table's name, which is no longer being restored. One may be left from a run
 // that was killed when another backup was the latest, or whose table was dropped. If another restore has the name
-// by now, that is left to its end, and if one takes it meanwhile, its use begins again.
+// by now, the cluster leaves them to its end.
 func (r *tableRestore) release(ctx context.Context) error {
-	if used, err := r.backupInUse(ctx); err != nil || used != "" {
-		return err
-	}
-	if err := r.use(ctx, &tampv1.KeepBackupRequest{End: true}); err != nil {
-		return err
-	}
-	return r.renewUse(ctx)
-}
-
-// renewUse keeps the backup from which the table of the new one's name is being restored, if it is.
-func (r *tableRestore) renewUse(ctx context.Context) error {
-	used, err := r.backupInUse(ctx)
-	if err != nil || used == "" {
-		return err
-	}
-	return r.use(ctx, &tampv1.KeepBackupRequest{Id: used})
-}
-
-func (r *tableRestore) backupInUse(ctx context.Context) (string, error) {
-	table, err := r.namedTable(ctx)
-	return backupOf(table), err
+	return r.use(ctx, &tampv1.KeepBackupRequest{End: true})
 }
 
 // backupOf returns the id of the backup from which a table is being restored, or "".

@@ -47,6 +47,8 @@ func TestTheEndOfASlowRestoreLeavesTheBackupOfALaterOneKept(t *testing.T) {
 	slow := must(cluster.StalledRestore(ctx, options, wire.Level4))
 	interruptRestore(t, options)
 	check(slow.Release(ctx))
+	// This one stalled after it had found the name free, and dies after its call.
+	check(cluster.Client.KeepBackup(ctx, &tampv1.KeepBackupRequest{End: true, Uses: &tampv1.BackupUses{Copies: []string{options.As}}}))
 	isUsed := func(b *tampv1.Backup) bool { return slices.Contains(b.GetUses().GetCopies(), options.As) }
 	if held := must(cluster.Client.HeldBackups(ctx)); !slices.ContainsFunc(held.GetBackups(), isUsed) {
 		t.Errorf("the backup of the unfinished restore may expire: %v", held)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/quarrystone/tamp/internal/remote"
+	"github.com/quarrystone/tamp/internal/wire"
 	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -82,10 +83,10 @@ func (c *tableDropWindowsCmd) Run(ctx context.Context, out *console) error {
 		if ok, err := c.confirm(out, e.String(), e.files); !ok {
 			return err
 		}
-		// With no files, nobody has agreed to lose those that may be arriving.
-		if e.files > 0 {
+		// With no files, nobody has agreed to lose those that may be arriving. A salvage must know of the drop all the same.
+		if e.files > 0 || conn.Node.GetStoredLevel() >= wire.Level4 {
 			request := remote.AlterationOf(e.table)
-			request.Drop = c.cells()
+			request.Drop, request.DropFoundNothing = c.cells(), e.files == 0
 			if _, err := conn.AlterTable(ctx, request); err != nil {
 				return err
 			}

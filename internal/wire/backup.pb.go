@@ -191,7 +191,9 @@ type Backups struct {
 	// If not 0, the holds from this number on keep nothing yet. They come into force at the next cut.
 	WaitingFrom uint64 `protobuf:"varint,9,opt,name=waiting_from,json=waitingFrom,proto3" json:"waiting_from,omitempty"`
 	// A takeover has tagged the head already, so the epoch that it begins needs no other tag.
-	HeadTagged    bool `protobuf:"varint,10,opt,name=head_tagged,json=headTagged,proto3" json:"head_tagged,omitempty"`
+	HeadTagged bool `protobuf:"varint,10,opt,name=head_tagged,json=headTagged,proto3" json:"head_tagged,omitempty"`
+	// Only in shard 0, from level 4: counts the KEEPs for tables' restores.
+	CopyUses      uint64 `protobuf:"varint,30,opt,name=copy_uses,json=copyUses,proto3" json:"copy_uses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -308,6 +310,13 @@ func (x *Backups) GetHeadTagged() bool {
 		return x.HeadTagged
 	}
 	return false
+}
+
+func (x *Backups) GetCopyUses() uint64 {
+	if x != nil {
+		return x.CopyUses
+	}
+	return 0
 }
 
 // One tag.
@@ -547,7 +556,9 @@ type BackupStep struct {
 	// For KEEP and UNKEEP.
 	Uses *v1.BackupUses `protobuf:"bytes,10,opt,name=uses,proto3" json:"uses,omitempty"`
 	// For DELETE.
-	Delete        *v1.DeleteBackupRequest `protobuf:"bytes,11,opt,name=delete,proto3" json:"delete,omitempty"`
+	Delete *v1.DeleteBackupRequest `protobuf:"bytes,11,opt,name=delete,proto3" json:"delete,omitempty"`
+	// For an UNKEEP of copies: the register's copy_uses, from before the door looked at those tables.
+	CopyUses      uint64 `protobuf:"varint,30,opt,name=copy_uses,json=copyUses,proto3" json:"copy_uses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -664,6 +675,13 @@ func (x *BackupStep) GetDelete() *v1.DeleteBackupRequest {
 		return x.Delete
 	}
 	return nil
+}
+
+func (x *BackupStep) GetCopyUses() uint64 {
+	if x != nil {
+		return x.CopyUses
+	}
+	return 0
 }
 
 // Runs that have left a table, and that the holds with numbers from first to last name.
@@ -800,7 +818,7 @@ var File_internal_wire_backup_proto protoreflect.FileDescriptor
 
 const file_internal_wire_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/backup.proto\x12\ttamp.wire\x1a\x1aproto/tamp/v1/backup.proto\"\x93\x03\n" +
+	"\x1ainternal/wire/backup.proto\x12\ttamp.wire\x1a\x1aproto/tamp/v1/backup.proto\"\xb0\x03\n" +
 	"\aBackups\x12+\n" +
 	"\x05holds\x18\x01 \x03(\v2\x15.tamp.wire.BackupHoldR\x05holds\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12!\n" +
@@ -817,7 +835,8 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\fwaiting_from\x18\t \x01(\x04R\vwaitingFrom\x12\x1f\n" +
 	"\vhead_tagged\x18\n" +
 	" \x01(\bR\n" +
-	"headTagged\"\xad\x03\n" +
+	"headTagged\x12\x1b\n" +
+	"\tcopy_uses\x18\x1e \x01(\x04R\bcopyUses\"\xad\x03\n" +
 	"\n" +
 	"BackupHold\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x16\n" +
@@ -838,7 +857,7 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\x04uses\x18\x0e \x01(\v2\x13.tamp.v1.BackupUsesR\x04uses\"5\n" +
 	"\aTagLink\x12\x12\n" +
 	"\x04link\x18\x01 \x01(\tR\x04link\x12\x16\n" +
-	"\x06number\x18\x03 \x01(\x04R\x06number\"\x99\x05\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\"\xb6\x05\n" +
 	"\n" +
 	"BackupStep\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.tamp.wire.BackupStep.KindR\x04kind\x12\x0e\n" +
@@ -853,7 +872,8 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\x05parts\x18\t \x03(\v2\x12.tamp.wire.TagLinkR\x05parts\x12'\n" +
 	"\x04uses\x18\n" +
 	" \x01(\v2\x13.tamp.v1.BackupUsesR\x04uses\x124\n" +
-	"\x06delete\x18\v \x01(\v2\x1c.tamp.v1.DeleteBackupRequestR\x06delete\"\x83\x02\n" +
+	"\x06delete\x18\v \x01(\v2\x1c.tamp.v1.DeleteBackupRequestR\x06delete\x12\x1b\n" +
+	"\tcopy_uses\x18\x1e \x01(\x04R\bcopyUses\"\x83\x02\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13KIND_START_SCHEDULE\x10\x01\x12\x0e\n" +

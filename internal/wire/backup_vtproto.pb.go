@@ -51,6 +51,13 @@ func (m *Backups) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CopyUses != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopyUses))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.HighestEnded != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HighestEnded))
 		i--
@@ -387,6 +394,13 @@ func (m *BackupStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CopyUses != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopyUses))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Again {
 		i--
 		if m.Again {
@@ -662,6 +676,9 @@ func (m *Backups) SizeVT() (n int) {
 	if m.HighestEnded != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HighestEnded))
 	}
+	if m.CopyUses != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CopyUses))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -816,6 +833,9 @@ func (m *BackupStep) SizeVT() (n int) {
 	}
 	if m.Again {
 		n += 2
+	}
+	if m.CopyUses != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CopyUses))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1136,6 +1156,25 @@ func (m *Backups) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HighestEnded |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopyUses", wireType)
+			}
+			m.CopyUses = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CopyUses |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2071,6 +2110,25 @@ func (m *BackupStep) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Again = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopyUses", wireType)
+			}
+			m.CopyUses = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CopyUses |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

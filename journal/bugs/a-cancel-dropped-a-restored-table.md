@@ -6,8 +6,8 @@
 
 **Cause.** Each acted on a name, or on a spec that it had read long before.
 
-**Fix.** The drop carries its condition, which the catalog checks as it applies it. Until level 4 is in force, the cancel first raises the table's revision, which a running restore needs in order to end. An alteration with another table's id is a conflict. A restore ends no use of a backup while a table of its name is being restored, and both it and the later one look again afterwards.
+**Fix.** The drop carries its condition, which the catalog checks as it applies it. Until level 4 is in force, the cancel first raises the table's revision, which a running restore needs in order to end. An alteration with another table's id is a conflict. The backup has [its own entry](a-stalled-restore-freed-a-backup.md).
 
-**Cost.** A few more calls for each restore. A use is still kept by name, so a process that stalls and then dies between its look and its release can end a later restore's use, until that restore is repeated.
+**Cost.** A few more calls for each restore.
 
 **Test.** `TestASlowCancelLeavesATableWhoseRestoreHasEnded`, `TestTheEndOfASlowRestoreLeavesTheBackupOfALaterOneKept`, `TestAnAlterationOfADroppedTableIsNotAnsweredByItsSuccessor`.

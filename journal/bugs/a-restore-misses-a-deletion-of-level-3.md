@@ -6,6 +6,8 @@
 
 **Cause.** A copy from before level 4 is listed only at its next deletion or drop.
 
-**Fix.** None yet. The rise to level 4 would have to visit every table and list the copies.
+**Fix.** A state that rises to level 4, by an upgrade or a takeover, lists the copies that it has.
 
-**Test.** `TestKnownBugARestoreMissesADeletionMadeInACopyAtLevel3`.
+**Cost.** That entry searches each idle table's packed header once. A copy that was dropped at level 3 has forgotten its source, so nothing can list it.
+
+**Test.** `TestARestoreHearsOfADeletionMadeInACopyAtLevel3`.

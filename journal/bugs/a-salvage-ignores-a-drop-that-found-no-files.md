@@ -6,6 +6,8 @@
 
 **Cause.** `tamp table drop-windows` sends nothing if it finds no files, so the table does not remember the drop.
 
-**Fix.** None yet. Simply sending the drop would take files that arrive meanwhile, which nobody has agreed to lose. A request that drops only empty cells needs a new field.
+**Fix.** From level 4 it sends the drop with `drop_found_nothing`, which the table only remembers. Simply sending the drop would take files that arrive meanwhile, which nobody has agreed to lose. It would also raise the revision, so two jobs that drop different empty windows would conflict.
 
-**Test.** `TestKnownBugASalvageIgnoresADropThatFoundNoFiles`.
+**Cost.** Such a drop now needs an admin, and takes one of the 64 places in a table's memory of drops.
+
+**Test.** `TestASalvageStopsAtADropThatFoundNoFiles` and `TestADropThatFoundNothingTakesNoFileThatHasComeSince`.

@@ -8,6 +8,6 @@
 
 **Fix.** From level 4 it does, and the salvage stops while the table has imported less and can still import.
 
-**Cost.** One more step for the operator. A live writer that reaches the table first still shuts the import out; its objects stay, and can go into a new table.
+**Cost.** One more step for the operator. A live writer has [its own entry](a-writer-shut-out-a-lost-import.md).
 
 **Test.** `TestASalvageWaitsForTheImportThatItsWritesFollowed`.

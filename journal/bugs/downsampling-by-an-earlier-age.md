@@ -8,6 +8,8 @@
 
 Joins had a like mark. A pass that began under a shorter age now waits, and from level 4 a table that has had no rows forgets its marks when its rule changes. Retention's cutoff already fell.
 
-**Cost.** Below level 4, a fold that had begun when the age was raised goes on.
+Below level 4 the door turns the rule off before it logs a longer age, which ends the folds, and the leader looks at the rule again just before it starts any.
 
-**Test.** `test_a_longer_age_leaves_the_younger_rows`, `TestALongerAgeReachesOnlyItsOwnCells`, `TestAnAgeMayReachBeyond1970`, `TestAPassWaitsForALongerAge` and `TestATableThatHasHadNoRowsForgetsItsEarlierJoins`.
+**Cost.** There the change takes two entries. A node that dies between them leaves the rule off, and the retry is a conflict. A start that stalls across both entries, or a member of the last release, is stopped only by level 4.
+
+**Test.** `test_a_longer_age_leaves_the_younger_rows`, `TestALongerAgeReachesOnlyItsOwnCells`, `TestBelowLevel4ALongerAgeEndsTheFoldsThatHaveBegun`, `TestAnAgeMayReachBeyond1970`, `TestAPassWaitsForALongerAge` and `TestATableThatHasHadNoRowsForgetsItsEarlierJoins`.

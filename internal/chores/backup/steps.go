@@ -20,7 +20,7 @@ func ChainOf(genesis *tampv1.Genesis, c *catalog.Catalog) uint64 {
 
 // Held describes the register of a chain's first shard.
 func Held(chain uint64, b *wire.Backups) *tampv1.HeldBackups {
-	held := &tampv1.HeldBackups{Chain: chain}
+	held := &tampv1.HeldBackups{Chain: chain, CopyUses: b.GetCopyUses()}
 	for _, h := range catalog.Register(b) {
 		if h.State == wire.BackupState_BACKUP_STATE_COMPLETE {
 			held.Ids = append(held.Ids, IDOf(h).String())

@@ -182,7 +182,7 @@ func (d *downsampler) turn(ctx context.Context, g glance, t *ageing, now time.Ti
 	starts, left := t.advance(g, image, d.env.Now())
 	// Deletions get the other half.
 	if room -= catalog.MaxOpenRewrites / 2; room > 0 {
-		err = startUpTo(ctx, d.shard, d.id, g.id, starts, room)
+		err = startUpTo(ctx, d.shard, d.id, g.id, starts, room, g.rule)
 	}
 	if shown := image.Info().GetDownsamplingLeft(); err == nil && left != nil && (shown == nil || left.Files != shown.Files || left.Bytes != shown.Bytes) {
 		err = d.log(ctx, g, &wire.DownsamplingStep{Left: left})

@@ -9,6 +9,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 const (
@@ -27,16 +28,18 @@ type Shard interface {
 
 // start logs those of some rewrites that no job is in the way of.
 func start(ctx context.Context, shard Shard, id uint32, table catalog.TableID, starts []*wire.RewriteStart) error {
-	return startUpTo(ctx, shard, id, table, starts, len(starts))
+	return startUpTo(ctx, shard, id, table, starts, len(starts), nil)
 }
 
-func startUpTo(ctx context.Context, shard Shard, id uint32, table catalog.TableID, starts []*wire.RewriteStart, most int) error {
+// startUpTo is given the rule by which folds were planned, or nil.
+func startUpTo(ctx context.Context, shard Shard, id uint32, table catalog.TableID, starts []*wire.RewriteStart, most int, rule *tampv1.Downsampling) error {
 	if len(starts) == 0 {
 		return nil
 	}
 	err := shard.Inspect(ctx, func(c *catalog.Catalog) {
 		t := c.TableByID(table)
-		starts = slices.DeleteFunc(starts, func(s *wire.RewriteStart) bool { return t == nil || !t.MayStart(s) })
+		isPast := t == nil || rule != nil && !isSameRule(rule, t.Spec().GetDownsampling())
+		starts = slices.DeleteFunc(starts, func(s *wire.RewriteStart) bool { return isPast || !t.MayStart(s) })
 	})
 	if err != nil || len(starts) == 0 {
 		return err

@@ -23,6 +23,12 @@ func init() {
 		gate:  (*Catalog).RefuseWrite,
 		check: rules.CheckAlter, table: (*tampv1.AlterTableRequest).GetTable, needsAs: (*Catalog).needsOfAlter, work: (*Catalog).workOfAlter,
 		applyAs: (*Catalog).alterTable,
+		level: func(req *tampv1.AlterTableRequest) uint32 {
+			if req.GetDropFoundNothing() {
+				return wire.Level4
+			}
+			return 0
+		},
 	})
 }
 
@@ -33,6 +39,10 @@ func (c *Catalog) alterTable(cmd *wire.Command, req *tampv1.AlterTableRequest) *
 		return noTable(req.GetTable())
 	}
 	fingerprint := fingerprintOf(req)
+	if req.GetDropFoundNothing() && TableID(req.GetId()) == t.table {
+		c.noteDrop(t, req.GetDrop(), mix(fingerprint, t.deletions.GetLastRequest()))
+		return &wire.Outcome{Table: t.Info(), TotalsLag: t.Tidying()}
+	}
 	spec := overlay(t.spec, &tampv1.TableSpec{Policy: req.GetPolicy(), FormatOptions: req.GetFormatOptions(), Schema: req.GetSchema()})
 	spec.Iceberg = t.published(req.GetIceberg())
 	spec = c.downsampledAs(t, spec, req.GetDownsampling())

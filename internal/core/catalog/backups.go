@@ -100,6 +100,9 @@ func (c *Catalog) takeBackupStep(step *wire.BackupStep) *wire.Outcome {
 			c.endBackup(h, wire.BackupState_BACKUP_STATE_EXPIRED)
 		}
 	case wire.BackupStep_KIND_UNKEEP:
+		if len(step.Uses.GetCopies()) > 0 && step.CopyUses != b.CopyUses {
+			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, LaterRestore)
+		}
 		for _, h := range b.Holds {
 			if step.Id == 0 || names(step, h) {
 				h.Uses = withoutUses(h.Uses, step.Uses)
@@ -178,7 +181,9 @@ func (c *Catalog) advanceBackup(step *wire.BackupStep) *wire.Outcome {
 		if max(len(uses.GetClones()), len(uses.GetCopies())) > maxBackupUses {
 			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the backup has %d uses of that kind, which is the limit", maxBackupUses)
 		}
-		h.Uses = uses
+		if h.Uses = uses; len(step.Uses.GetCopies()) > 0 && c.Level() >= wire.Level4 {
+			b.CopyUses++
+		}
 	case kind == wire.BackupStep_KIND_DELETE && (running || complete):
 		if why := WhyKept(h.Uses, step.Delete); why != "" {
 			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the backup %s", why)

@@ -8,6 +8,9 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
+// LaterRestore is why the end of a table's use of a backup is refused, if its door must look at the table again.
+const LaterRestore = "another restore has begun meanwhile, and may need the backup"
+
 func withUses(had, more *tampv1.BackupUses) *tampv1.BackupUses {
 	return &tampv1.BackupUses{
 		Exported: had.GetExported() || more.GetExported(),

@@ -72,9 +72,10 @@ func (c *Catalog) setCluster(next cluster.Record) *wire.Outcome {
 		}
 		c.epoch++
 	}
-	old := c.Settings().GetStore()
+	old, oldLevel := c.Settings().GetStore(), c.Level()
 	if c.cluster = next; !old.SameObjects(next.Settings.GetStore()) {
 		c.leaveStore(old)
 	}
+	c.noteEarlierCopies(oldLevel)
 	return &wire.Outcome{Cluster: c.Cluster()}
 }

@@ -41,11 +41,34 @@ func (c *Catalog) findCopy(id TableID) (index int, found bool) {
 	return slices.BinarySearchFunc(copies.get(c).GetAll(), uint64(id), func(listed *wire.Copy, id uint64) int { return cmp.Compare(listed.Shown.Id, id) })
 }
 
-// noteCopy follows a table's creation. For one of an earlier level, it also precedes a deletion and the drop.
+// noteCopy follows a table's creation. An early release's restore shows only by its producer, so it also precedes a deletion and the drop.
 func (c *Catalog) noteCopy(t *Table) {
 	if i, listed := c.findCopy(t.table); !listed && c.Level() >= wire.Level4 && t.source() != 0 {
-		added := &wire.Copy{Shown: &tampv1.TableCopy{Id: uint64(t.table), Table: t.spec.GetName(), Source: uint64(t.source())}}
-		copies.set(c, &wire.Copies{All: slices.Insert(slices.Clone(copies.get(c).GetAll()), i, added)})
+		copies.set(c, &wire.Copies{All: slices.Insert(slices.Clone(copies.get(c).GetAll()), i, t.asListedCopy())})
+	}
+}
+
+func (t *tableState) asListedCopy() *wire.Copy {
+	return &wire.Copy{Shown: &tampv1.TableCopy{Id: uint64(t.table), Table: t.spec.GetName(), Source: uint64(t.source())}}
+}
+
+// noteEarlierCopies follows a change of the level. The list is empty until level 4, and then begins with the copies that there are.
+func (c *Catalog) noteEarlierCopies(oldLevel uint32) {
+	if oldLevel >= wire.Level4 || c.Level() < wire.Level4 {
+		return
+	}
+	var all []*wire.Copy
+	for id := range idsAfter(0, &c.tablesInOrder, &c.shelves, (*shelf).all) {
+		// Unpacking every sleeper would hold up the loop.
+		if c.tables.Get(id) == nil && !strings.Contains(c.shelves.header(id), rules.RestorerPrefix) {
+			continue
+		}
+		if t := c.peek(id); t.source() != 0 {
+			all = append(all, t.asListedCopy())
+		}
+	}
+	if len(all) > 0 {
+		copies.set(c, &wire.Copies{All: all})
 	}
 }
 

@@ -1,32 +1,31 @@
 package catalog
 
 import (
-	"errors"
 	"testing"
 
-	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-func TestKnownBugARestoreMissesADeletionMadeInACopyAtLevel3(t *testing.T) {
+func raiseToLevel4(c *Catalog) {
+	applyOne(c, &wire.Command{Op: &wire.Command_CopyCluster{CopyCluster: overlay(c.Cluster(), &wire.ClusterRecord{Level: wire.Level4})}})
+}
+
+func TestARestoreHearsOfADeletionMadeInACopyAtLevel3(t *testing.T) {
 	t.Parallel()
-	named := func(level uint32) bool {
+	for name, rise := range map[string]func(*Catalog){
+		"an upgrade":                  raiseToLevel4,
+		"an upgrade of an idle table": func(c *Catalog) { c.sleep(c.Table("t")); raiseToLevel4(c) },
+		"a takeover":                  func(c *Catalog) { c.inherit(New(0, 2, nil)) },
+	} {
 		c := newBackedUp()
-		c.cluster.Level = level
+		c.cluster.Level = wire.BaseLevel
 		source := c.byName["t"]
 		c.act(t, "remake fill delete finish")
-		c.cluster.Level = wire.Level4
+		rise(c.Catalog)
 		list := &tampv1.DeletionList{}
-		AddCopies(list, "another", source, c.Copies())
-		return len(list.OfSuccessors) == 1
+		if AddCopies(list, "another", source, c.Copies()); len(list.OfSuccessors) != 1 {
+			t.Errorf("after %s, a source of another name hears of %v", name, list)
+		}
 	}
-	if !named(wire.Level4) {
-		t.Fatal("even a deletion of level 4 is not named")
-	}
-	var wrong error
-	if !named(wire.BaseLevel) {
-		wrong = errors.New("after the upgrade, a source of another name does not hear of its copy's deletion")
-	}
-	known.Bug(t, wrong)
 }

@@ -1,12 +1,10 @@
 package catalog
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
 
-	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -86,14 +84,4 @@ func TestAnAgeMayReachBeyond1970(t *testing.T) {
 	if !table.isAged(Cell{Window: -300}) || table.isAged(Cell{Window: -200}) {
 		t.Errorf("the rule is %v, and its last window %d", table.Spec().GetDownsampling(), table.lastFoldedWindow())
 	}
-}
-
-func TestKnownBugBelowLevel4AFoldOutlastsALongerAge(t *testing.T) {
-	c := addOldRuns(t, NewAtLevel(wire.BaseLevel, 0, 1, nil), "1, 2")
-	applyLines(t, c, `alter_table {table: "t" id: 64 revision: 1 downsampling {age_seconds: 9 before: 999999997 transform: "x"}}`)
-	var wrong error
-	if len(c.Merges()) > 0 {
-		wrong = errors.New("a cell that is now too young is still being folded")
-	}
-	known.Bug(t, wrong)
 }

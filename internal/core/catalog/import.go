@@ -195,7 +195,10 @@ func (c *Catalog) needsOfJudgedImport(req *tampv1.ImportRequest) {
 }
 
 // mayEndImport reports whether a request is part of the table's unfinished import, if there is one.
-func (t *Table) mayEndImport(req *tampv1.ImportRequest) bool {
+func (t *Table) mayEndImport(req *tampv1.ImportRequest, present []bool) bool {
+	if t.importName == LostImport && slices.Contains(present, false) {
+		return true
+	}
 	return t.importName == "" || t.importName == req.GetName() || req.TakeOverVersion != nil && Version(req.GetTakeOverVersion()) == t.version
 }
 
@@ -220,7 +223,7 @@ func (c *Catalog) judgeImportName(t *Table, req *tampv1.ImportRequest, present [
 	})
 	onlyEnds := len(present)+len(req.GetSequences()) == 0 && !req.GetDryRun()
 	switch {
-	case !t.mayEndImport(req) && (adds || onlyEnds):
+	case !t.mayEndImport(req, present) && (adds || onlyEnds):
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
 			"table %q has an unfinished import of another name, %q: wait for its end, or repeat it if it was interrupted", req.GetTable(), t.importName)
 	case adds && t.overtook(req) && (t.importName == "" || t.importName != req.GetName()):
@@ -246,7 +249,7 @@ func (c *Catalog) importRuns(req *tampv1.ImportRequest) *wire.Outcome {
 		return c.undoImport(outcome.GetTable())
 	}
 	t := c.table(TableID(req.GetId()))
-	if !t.mayEndImport(req) { // A repeat, during another import.
+	if !t.mayEndImport(req, outcome.GetPresent()) { // A repeat, during another import.
 		return outcome
 	}
 	c.touch(t)

@@ -123,12 +123,15 @@ func (c *Catalog) takeOver(id uint64, req *wire.Takeover) *wire.Outcome {
 func (c *Catalog) inherit(local *Catalog) {
 	placement.set(c, placement.get(local))
 	c.starts, c.divergence = local.starts, local.divergence
-	c.cluster.Level = max(c.cluster.Level, local.cluster.Level)
+	ownLevel := c.Level()
+	c.cluster.Level = max(ownLevel, local.cluster.Level)
+	c.noteEarlierCopies(ownLevel)
 	c.inheritEditions(local)
 	c.timeMs, c.ageMs = max(c.timeMs, local.timeMs), max(c.ageMs, local.ageMs)
 	c.epoch = max(c.epoch, local.epoch) + 1
 	c.entries, c.replaying, c.activity, c.adoptions = local.entries, local.replaying, local.activity, local.adoptions+1
 	c.inheritLost(local)
+	c.awaitLostImports(local)
 	c.noteIncarnations(earlier.get(local).GetIncarnations()...)
 	// Such a revocation was never acknowledged, but somebody wanted it.
 	for _, credential := range local.credentials.List.GetCredentials() {

@@ -53,6 +53,10 @@ func CheckAlter(req *tampv1.AlterTableRequest) error {
 	if removesRows(req) && req.GetId() == 0 {
 		return errors.New("a request that removes rows needs the table's id and revision, so that a delayed retry cannot remove later ones")
 	}
+	drop := &tampv1.AlterTableRequest{Table: req.GetTable(), Id: req.GetId(), Revision: req.GetRevision(), Drop: req.GetDrop(), DropFoundNothing: true}
+	if req.GetDropFoundNothing() && (drop.Drop == nil || req.SizeVT() != drop.SizeVT()) {
+		return errors.New("drop_found_nothing goes with a drop, and no other change")
+	}
 	if r := req.GetRetention(); r.GetSeconds() == 0 && r.GetCutoff() != 0 {
 		return errors.New("the retention has a cutoff and no length")
 	}

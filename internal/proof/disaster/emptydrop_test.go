@@ -1,15 +1,13 @@
 package disaster
 
 import (
-	"errors"
 	"strings"
 	"testing"
 
-	"github.com/quarrystone/tamp/internal/proof/known"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-func TestKnownBugASalvageIgnoresADropThatFoundNoFiles(t *testing.T) {
+func TestASalvageStopsAtADropThatFoundNoFiles(t *testing.T) {
 	for _, when := range []string{"before", "after"} {
 		t.Run(when, func(t *testing.T) {
 			r := start(t, oneNode)
@@ -19,21 +17,24 @@ func TestKnownBugASalvageIgnoresADropThatFoundNoFiles(t *testing.T) {
 					r.wantOutput("Removed no files", "table", "drop-windows", "t", "--window", "5", "--yes")
 				}
 			}
+			forecast := func() *tampv1.TableSalvage {
+				report, err := r.client().Salvage(r.ctx, &tampv1.SalvageRequest{DryRun: true})
+				must(t, err)
+				return report.Tables[0]
+			}
 			r.loseTo(func() {
 				drop("before")
 				_, err := r.run(`{"key": "k", "value": "new"}`, "put", "t", "--window", "5")
 				must(t, err)
 			}, func() {})
 			drop("after")
-			report, err := r.client().Salvage(r.ctx, &tampv1.SalvageRequest{DryRun: true})
-			must(t, err)
-			var wrong error
-			if did := report.Tables[0]; did.Committed == 1 {
-				wrong = errors.New("the salvage does not stop at a drop that came " + when + " the write")
-			} else if !strings.Contains(did.Obstacle, "drop") {
-				t.Fatal(report)
+			if did := forecast(); did.Committed > 0 || !strings.Contains(did.Obstacle, "drop") {
+				t.Fatalf("the salvage does not stop at a drop that came %s the write: %v", when, did)
 			}
-			known.Bug(t, wrong)
+			drop("before")
+			if did := forecast(); (did.Committed == 1) != (when == "before") {
+				t.Errorf("only the repeat of a lost drop should let the write in: %v", did)
+			}
 		})
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/dev/local"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 func TestFilesThatWereHandedOverArePromisedToNobodyElse(t *testing.T) {
@@ -18,6 +19,9 @@ func TestFilesThatWereHandedOverArePromisedToNobodyElse(t *testing.T) {
 	const why = "an importer may delete its files"
 	r.wantFailure(why, cloneOnto(clone)...)
 	r.wantFailure(why, "export", "--backup", backup)
+	for _, uses := range []*tampv1.BackupUses{{Exported: true}, {Clones: []uint64{7}}} { // So earlier releases ask.
+		r.wantError(r.client().KeepBackup(r.ctx, &tampv1.KeepBackupRequest{Id: backup, Uses: uses}), why)
+	}
 	if list := r.tamp("backup", "list"); strings.Contains(list, "exported") || strings.Contains(list, "cloned") {
 		t.Errorf("a refused command keeps a backup:\n%s", list)
 	}

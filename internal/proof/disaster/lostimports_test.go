@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/dev/local"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/tableops"
 )
@@ -163,4 +164,43 @@ func TestASalvageWaitsForTheImportThatItsWritesFollowed(t *testing.T) {
 	must(t, r.importText(manifest))
 	r.tamp("salvage")
 	r.wantValues("t", "old", "new")
+}
+
+func TestAWriterDoesNotShutOutTheRepeatOfAnImportThatATakeoverLost(t *testing.T) {
+	r := start(t, oneNode)
+	manifest := r.oldFile()("t")
+	r.tamp("table", "create", "t", "--append-only")
+	r.tamp("table", "create", "unwanted", "--append-only")
+	unwanted := strings.NewReplacer(`"t"`, `"unwanted"`, "old/1", "old/2").Replace(manifest)
+	r.loseTo(func() {
+		must(t, r.importText(manifest))
+		must(t, r.importText(unwanted, "--no-check-store"))
+	}, func() {})
+	for _, table := range []string{"t", "unwanted"} {
+		_, err := r.client().BeginIngest(r.ctx, table)
+		r.wantError(err, "part-way through an import")
+	}
+	must(t, r.importText(manifest))
+	r.add("t", "z", "new")
+	r.wantValues("t", "old", "new")
+
+	onlySpec, _, _ := strings.Cut(unwanted, "\n")
+	must(t, r.importText(onlySpec))
+	r.add("unwanted", "z", "new")
+	r.wantValues("unwanted", "new")
+}
+
+// Nothing that is left knows of the import.
+func TestKnownBugAWriterShutsOutTheRepeatOfAnImportThatARestoreLost(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 2})
+	table := tableIn(1)
+	manifest := r.oldFile()(table)
+	r.tamp("table", "create", table, "--append-only")
+	r.restoreWithout(1, func() { must(t, r.importText(manifest)) })
+	r.add(table, "z", "new")
+	refusal := r.importText(manifest)
+	if refusal != nil {
+		r.wantError(refusal, "has been written to")
+	}
+	known.Bug(t, refusal)
 }

@@ -3,6 +3,8 @@ package disaster
 import (
 	"slices"
 	"testing"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 func TestRemovingALostFileNamesTheDeletedInputsThatARollbackBroughtBack(t *testing.T) {
@@ -23,5 +25,7 @@ func TestRemovingALostFileNamesTheDeletedInputsThatARollbackBroughtBack(t *testi
 	r.tamp(takeover("--allow-missing")...)
 	lost := r.liveFiles("t")[0]
 	r.wantFailure(slices.Min(inputs), "table", "remove-file", "t", lost, "--yes")
+	_, err := r.client().AlterTable(r.ctx, &tampv1.AlterTableRequest{Table: "t", Remove: &tampv1.FileRemoval{Path: lost}})
+	r.wantError(err, slices.Min(inputs))
 	r.tamp("table", "remove-file", "t", lost, "--yes", "--force")
 }

@@ -74,7 +74,10 @@ func (s *Service) AlterTable(ctx context.Context, req *tampv1.AlterTableRequest)
 		return nil, err
 	}
 	s.locateRemoval(ctx, req, cmd)
-	outcome, err := s.command(ctx, cmd)
+	if err := s.checkNoStrayInputs(ctx, req, cmd.FoundInputs); err != nil {
+		return nil, err
+	}
+	outcome, err := s.alterAndEndFolds(ctx, cmd)
 	if err == nil && req.Exported != nil {
 		err = s.promise(ctx, rules.ShardOfTableID(catalog.TableID(outcome.GetTable().GetId())), "the change of the export's mark")
 	}

@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"errors"
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/backup"
@@ -93,27 +92,6 @@ func (s *Service) ListHeldBackups(ctx context.Context, req *tampv1.ListHeldBacku
 		},
 	}.ofShard(ctx, s, catalog.BackupShard)
 	return held, err
-}
-
-// KeepBackup implements tampv1.TampServer.
-func (s *Service) KeepBackup(ctx context.Context, req *tampv1.KeepBackupRequest) (*tampv1.Backup, error) {
-	id, err := backup.ParseID(req.GetId())
-	switch {
-	case err != nil && (req.GetId() != "" || !req.GetEnd()):
-		return nil, badRequest(err)
-	case req.GetUses().SizeVT() == 0:
-		return nil, badRequest(errors.New("the request names no use"))
-	case req.GetEnd():
-		// A takeover that undoes this only keeps files for longer.
-		_, err := backup.Log(ctx, s, backup.Unkeep(id, req.GetUses()))
-		return &tampv1.Backup{Id: req.GetId()}, err
-	}
-	hold, err := backup.Lend(ctx, chores.Machine{}, s, id, req.GetUses())
-	if errors.Is(err, backup.ErrNotHeld) {
-		return nil, refusalOfBackup(ctx, err)
-	}
-	// Whoever has a use for a backup loads it.
-	return s.vouchFor(ctx, hold, err, (*backup.Vault).FindComplete)
 }
 
 // DeleteBackup implements tampv1.TampServer.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/quarrystone/tamp/internal/columns"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -66,4 +67,42 @@ func fitDownsampling(table *tampv1.Table, req *tampv1.AlterTableRequest, cmd *wi
 		earlier, req.CheckedVersion = nil, new(table.GetVersion())
 	}
 	return after.CheckDownsampling(req.Downsampling, earlier)
+}
+
+// alterAndEndFolds logs an alteration. Below level 4 a longer age ends no fold, and so one could go on in a cell that is now
+// too young. Turning the rule off ends them all, so that comes first. If this node dies between the two, a retry is a conflict.
+func (s *Service) alterAndEndFolds(ctx context.Context, cmd *wire.Command) (*wire.Outcome, error) {
+	req := cmd.GetAlterTable()
+	if req.GetDownsampling().GetAgeSeconds() == 0 || req.GetRemove().GetDryRun() || s.storesLevel4() {
+		return s.command(ctx, cmd)
+	}
+	found, err := s.GetTable(ctx, &tampv1.GetTableRequest{Table: req.Table})
+	if err != nil {
+		return nil, err
+	}
+	table := found.GetTable()
+	had, isCurrent := table.GetSpec().GetDownsampling(), table.GetId() == req.Id && table.GetRevision() == req.Revision
+	if !isCurrent || had.GetAgeSeconds() == 0 || had.GetPaused() || req.Downsampling.AgeSeconds <= had.GetAgeSeconds() {
+		return s.command(ctx, cmd)
+	}
+	// A caller that gives up must not leave the rule off.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Minute)
+	defer cancel()
+	setRule := func(rule *tampv1.Downsampling) (*wire.Outcome, error) {
+		change := &tampv1.AlterTableRequest{Table: req.Table, Id: req.Id, Revision: req.Revision, Downsampling: rule}
+		return s.command(ctx, &wire.Command{Op: &wire.Command_AlterTable{AlterTable: change}})
+	}
+	if outcome, err := setRule(&tampv1.Downsampling{}); err != nil {
+		return outcome, err
+	}
+	if req.Revision++; cmd.Extends != nil {
+		cmd.Extends.Revision++
+	}
+	outcome, err := s.command(ctx, cmd)
+	if outcome.GetRefusal() != nil {
+		if _, failure := setRule(had); failure != nil {
+			return nil, conflict("%s. The table's downsampling may now be off: look at it again", outcome.GetRefusal().GetReason())
+		}
+	}
+	return outcome, err
 }

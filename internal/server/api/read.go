@@ -67,14 +67,17 @@ func (s *Service) GetTable(ctx context.Context, req *tampv1.GetTableRequest) (re
 
 // ListTables implements tampv1.TampServer. It includes every table that exists throughout the call.
 func (s *Service) ListTables(req *tampv1.ListTablesRequest, stream tampv1.Tamp_ListTablesServer) error {
-	ctx := stream.Context()
+	return s.listTables(stream.Context(), req, stream.Send)
+}
+
+func (s *Service) listTables(ctx context.Context, req *tampv1.ListTablesRequest, send func(*tampv1.ListTablesResponse) error) error {
 	return read[tampv1.ListTablesResponse]{
-		method: tampv1.Tamp_ListTables_FullMethodName, request: req, send: stream.Send,
+		method: tampv1.Tamp_ListTables_FullMethodName, request: req, send: send,
 		local: func(shard uint32) error {
 			if req.Search != "" {
-				return s.searchTables(ctx, shard, req, stream.Send)
+				return s.searchTables(ctx, shard, req, send)
 			}
-			return s.sendTables(ctx, shard, req.Prefix, stream.Send)
+			return s.sendTables(ctx, shard, req.Prefix, send)
 		},
 	}.ofAllShards(ctx, s)
 }

@@ -263,7 +263,9 @@ type HeldBackups struct {
 	// Those, and the ones that are being made.
 	Backups []*Backup `protobuf:"bytes,2,rep,name=backups,proto3" json:"backups,omitempty"`
 	// The id of the cluster's chain.
-	Chain         uint64 `protobuf:"fixed64,3,opt,name=chain,proto3" json:"chain,omitempty"`
+	Chain uint64 `protobuf:"fixed64,3,opt,name=chain,proto3" json:"chain,omitempty"`
+	// How often a table's restore has asked for a backup to be kept, from level 4.
+	CopyUses      uint64 `protobuf:"varint,4,opt,name=copy_uses,json=copyUses,proto3" json:"copy_uses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -319,13 +321,23 @@ func (x *HeldBackups) GetChain() uint64 {
 	return 0
 }
 
+func (x *HeldBackups) GetCopyUses() uint64 {
+	if x != nil {
+		return x.CopyUses
+	}
+	return 0
+}
+
 type KeepBackupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// With end, it may be empty, for all backups.
 	Id   string      `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Uses *BackupUses `protobuf:"bytes,2,opt,name=uses,proto3" json:"uses,omitempty"`
 	// End these uses, instead of adding them.
-	End           bool `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
+	End bool `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
+	// A use by a clone or a manifest is refused while a table is exported, since its importer may delete the backup's files.
+	// This says that the caller looks for such tables itself, after the call, or can do without them.
+	MindsExports  bool `protobuf:"varint,4,opt,name=minds_exports,json=mindsExports,proto3" json:"minds_exports,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -377,6 +389,13 @@ func (x *KeepBackupRequest) GetUses() *BackupUses {
 func (x *KeepBackupRequest) GetEnd() bool {
 	if x != nil {
 		return x.End
+	}
+	return false
+}
+
+func (x *KeepBackupRequest) GetMindsExports() bool {
+	if x != nil {
+		return x.MindsExports
 	}
 	return false
 }
@@ -469,15 +488,17 @@ const file_proto_tamp_v1_backup_proto_rawDesc = "" +
 	"\aexports\x18\x14 \x03(\x03R\aexports\x12\x16\n" +
 	"\x06clones\x18\x02 \x03(\x06R\x06clones\x12\x16\n" +
 	"\x06copies\x18\x03 \x03(\tR\x06copies\"\x18\n" +
-	"\x16ListHeldBackupsRequest\"`\n" +
+	"\x16ListHeldBackupsRequest\"}\n" +
 	"\vHeldBackups\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12)\n" +
 	"\abackups\x18\x02 \x03(\v2\x0f.tamp.v1.BackupR\abackups\x12\x14\n" +
-	"\x05chain\x18\x03 \x01(\x06R\x05chain\"^\n" +
+	"\x05chain\x18\x03 \x01(\x06R\x05chain\x12\x1b\n" +
+	"\tcopy_uses\x18\x04 \x01(\x04R\bcopyUses\"\x83\x01\n" +
 	"\x11KeepBackupRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
 	"\x04uses\x18\x02 \x01(\v2\x13.tamp.v1.BackupUsesR\x04uses\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\bR\x03end\"s\n" +
+	"\x03end\x18\x03 \x01(\bR\x03end\x12#\n" +
+	"\rminds_exports\x18\x04 \x01(\bR\fmindsExports\"s\n" +
 	"\x13DeleteBackupRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bexported\x18\x02 \x01(\bR\bexported\x12\x16\n" +

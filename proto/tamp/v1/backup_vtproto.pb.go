@@ -282,6 +282,11 @@ func (m *HeldBackups) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CopyUses != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopyUses))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Chain != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Chain))
@@ -341,6 +346,16 @@ func (m *KeepBackupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MindsExports {
+		i--
+		if m.MindsExports {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.End {
 		i--
@@ -543,6 +558,9 @@ func (m *HeldBackups) SizeVT() (n int) {
 	if m.Chain != 0 {
 		n += 9
 	}
+	if m.CopyUses != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CopyUses))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -562,6 +580,9 @@ func (m *KeepBackupRequest) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.End {
+		n += 2
+	}
+	if m.MindsExports {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1232,6 +1253,25 @@ func (m *HeldBackups) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Chain = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopyUses", wireType)
+			}
+			m.CopyUses = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CopyUses |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1371,6 +1411,26 @@ func (m *KeepBackupRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.End = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MindsExports", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MindsExports = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

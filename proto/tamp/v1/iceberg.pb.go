@@ -29,7 +29,9 @@ type Iceberg struct {
 	// How many of the newest backups are tags. At most 100.
 	Tags *uint32 `protobuf:"varint,2,opt,name=tags,proto3,oneof" json:"tags,omitempty"`
 	// Set by Tamp if the table had files when it was published: its revision then. No engine reads it until those are checked.
-	Unchecked     uint64 `protobuf:"varint,3,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
+	Unchecked uint64 `protobuf:"varint,3,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
+	// Set by Tamp if the table was published at level 4 or later. Its writers then need the capability "parquet+engines".
+	Strict        bool `protobuf:"varint,4,opt,name=strict,proto3" json:"strict,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -83,6 +85,13 @@ func (x *Iceberg) GetUnchecked() uint64 {
 		return x.Unchecked
 	}
 	return 0
+}
+
+func (x *Iceberg) GetStrict() bool {
+	if x != nil {
+		return x.Strict
+	}
+	return false
 }
 
 // Publishes a table, or changes how. What is unset or zero stays as it is.
@@ -293,11 +302,12 @@ var File_proto_tamp_v1_iceberg_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_iceberg_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/tamp/v1/iceberg.proto\x12\atamp.v1\"b\n" +
+	"\x1bproto/tamp/v1/iceberg.proto\x12\atamp.v1\"z\n" +
 	"\aIceberg\x12\x17\n" +
 	"\akeep_ms\x18\x01 \x01(\x04R\x06keepMs\x12\x17\n" +
 	"\x04tags\x18\x02 \x01(\rH\x00R\x04tags\x88\x01\x01\x12\x1c\n" +
-	"\tunchecked\x18\x03 \x01(\x04R\tuncheckedB\a\n" +
+	"\tunchecked\x18\x03 \x01(\x04R\tunchecked\x12\x16\n" +
+	"\x06strict\x18\x04 \x01(\bR\x06strictB\a\n" +
 	"\x05_tags\"v\n" +
 	"\rIcebergChange\x12\x17\n" +
 	"\akeep_ms\x18\x01 \x01(\x04R\x06keepMs\x12\x17\n" +

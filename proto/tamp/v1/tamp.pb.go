@@ -1184,8 +1184,11 @@ type AlterTableRequest struct {
 	// The next three remove rows, so they need the id and revision. Their files go after the delete delay.
 	Retention *Retention `protobuf:"bytes,8,opt,name=retention,proto3" json:"retention,omitempty"`
 	// Drops these cells' runs, and cancels their jobs. The cells may be written again.
-	Drop   *Cells       `protobuf:"bytes,9,opt,name=drop,proto3" json:"drop,omitempty"`
-	Remove *FileRemoval `protobuf:"bytes,10,opt,name=remove,proto3" json:"remove,omitempty"`
+	Drop *Cells `protobuf:"bytes,9,opt,name=drop,proto3" json:"drop,omitempty"`
+	// With drop, and nothing else: the caller found no files in the cells. Any that have come since stay, and the revision
+	// neither counts nor rises. The table only remembers the drop, so that a salvage keeps lost writes on their side of it.
+	DropFoundNothing bool         `protobuf:"varint,14,opt,name=drop_found_nothing,json=dropFoundNothing,proto3" json:"drop_found_nothing,omitempty"`
+	Remove           *FileRemoval `protobuf:"bytes,10,opt,name=remove,proto3" json:"remove,omitempty"`
 	// Merges the runs that these cells now have, without waiting for more or similar ones.
 	Merge *Cells `protobuf:"bytes,11,opt,name=merge,proto3" json:"merge,omitempty"`
 	// A request that would leave a table exported, and its deleting on, is a conflict.
@@ -1314,6 +1317,13 @@ func (x *AlterTableRequest) GetDrop() *Cells {
 		return x.Drop
 	}
 	return nil
+}
+
+func (x *AlterTableRequest) GetDropFoundNothing() bool {
+	if x != nil {
+		return x.DropFoundNothing
+	}
+	return false
 }
 
 func (x *AlterTableRequest) GetRemove() *FileRemoval {
@@ -2608,7 +2618,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"dropped_id\x18\x02 \x01(\x04H\x00R\tdroppedId\x88\x01\x01\x12\x1f\n" +
 	"\vimport_name\x18\x03 \x01(\tR\n" +
 	"importNameB\r\n" +
-	"\v_dropped_id\"\xc4\x06\n" +
+	"\v_dropped_id\"\xf2\x06\n" +
 	"\x11AlterTableRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12'\n" +
 	"\x06policy\x18\x02 \x01(\v2\x0f.tamp.v1.PolicyR\x06policy\x12*\n" +
@@ -2622,6 +2632,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\aiceberg\x18\xc2\x03 \x01(\v2\x16.tamp.v1.IcebergChangeR\aiceberg\x120\n" +
 	"\tretention\x18\b \x01(\v2\x12.tamp.v1.RetentionR\tretention\x12\"\n" +
 	"\x04drop\x18\t \x01(\v2\x0e.tamp.v1.CellsR\x04drop\x12,\n" +
+	"\x12drop_found_nothing\x18\x0e \x01(\bR\x10dropFoundNothing\x12,\n" +
 	"\x06remove\x18\n" +
 	" \x01(\v2\x14.tamp.v1.FileRemovalR\x06remove\x12$\n" +
 	"\x05merge\x18\v \x01(\v2\x0e.tamp.v1.CellsR\x05merge\x12\x1f\n" +

@@ -1,4 +1,4 @@
-package tableops
+package api
 
 import (
 	"context"
@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 )
@@ -18,41 +19,49 @@ const (
 
 // checkNoStrayInputs refuses to remove a file whose inputs may be in the store although the catalog has deleted them, as
 // after a rollback of the store. Any unknown object of the table with an earlier token may be one.
-func checkNoStrayInputs(ctx context.Context, conn *connection, table *tampv1.Table, path string) error {
-	root := conn.Node.GetSettings().GetRoot()
-	file, isOwn := rules.ParsePath(root, path)
-	nothingHasLeft := table.GetMergedBytes() == 0 && table.GetIngestedBytes() == table.GetBytes()
-	if !isOwn || !conn.HasStore() || nothingHasLeft {
+func (s *Service) checkNoStrayInputs(ctx context.Context, req *tampv1.AlterTableRequest, located *wire.FoundInputs) error {
+	if isGone := located != nil && located.Position == 0; req.Remove == nil || req.Remove.Force || isGone {
 		return nil
 	}
-	strays, err := findStrays(ctx, conn, root, file)
+	found, err := s.GetTable(ctx, &tampv1.GetTableRequest{Table: req.Table})
+	table := found.GetTable()
+	// The catalog answers a request that is past, and does not carry it out.
+	if err != nil || table.GetId() != req.Id || table.GetRevision() > req.Revision {
+		return err
+	}
+	settings, err := s.currentSettings(ctx)
+	path := req.Remove.Path
+	file, isOwn := rules.ParsePath(settings.GetRoot(), path)
+	nothingHasLeft := table.GetMergedBytes() == 0 && table.GetIngestedBytes() == table.GetBytes()
+	if err != nil || !isOwn || settings.GetStore().GetEndpoint() == "" || nothingHasLeft {
+		return err
+	}
+	strays, err := s.findStrays(ctx, settings, file)
 	if err != nil {
-		return fmt.Errorf("%q is kept, because the store cannot be searched for the files that it was merged from. Try again, or force its removal: %w", path, err)
+		return conflict("%q is kept, because the store cannot be searched for the files that it was merged from. Try again, or force its removal: %v", path, err)
 	}
 	if len(strays) > 0 {
-		return fmt.Errorf("%q is kept, because the store has %d earlier files of the table that Tamp no longer knows, and it may have been merged from those (they start with %q). "+
+		return conflict("%q is kept, because the store has %d earlier files of the table that Tamp no longer knows, and it may have been merged from those (they start with %q). "+
 			"Replace it with a sound copy, or force its removal", path, len(strays), strays[:min(len(strays), straysNamed)])
 	}
 	return nil
 }
 
-func findStrays(ctx context.Context, conn *connection, root string, file rules.ObjectName) (strays []string, _ error) {
-	store, err := conn.openStore()
+func (s *Service) findStrays(ctx context.Context, settings *tampv1.Settings, file rules.ObjectName) (strays []string, _ error) {
+	store, err := s.OpenStore(settings.GetStore())
 	if err != nil {
 		return nil, err
 	}
-	defer store.Close()
-	earlier, err := earlierObjects(ctx, store, root, file)
+	earlier, err := earlierObjects(ctx, store, settings.GetRoot(), file)
 	if err != nil {
 		return nil, err
 	}
 	for paths := range slices.Chunk(earlier, straysJudged) {
-		asking, cancel := conn.Bound(ctx)
-		unknown, err := conn.FindUnknown(asking, uint64(file.Table), paths)
-		if cancel(); err != nil {
+		unknown, err := s.FindUnknown(ctx, &tampv1.FindUnknownRequest{TableId: uint64(file.Table), Paths: paths})
+		if err != nil {
 			return nil, err
 		}
-		strays = append(strays, unknown...)
+		strays = append(strays, unknown.GetPaths()...)
 	}
 	return strays, nil
 }

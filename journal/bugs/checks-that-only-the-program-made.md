@@ -1,0 +1,13 @@
+# Bare calls skipped checks that keep files
+
+**Found by** a model that read the code.
+
+**How it showed.** In tests of real processes, `AlterTable` removed a lost file whose inputs a rollback had brought back. `KeepBackup`, as an earlier release's `clone` and `export --backup` call it, promised files that an importer may delete.
+
+**Cause.** Only this release's programs looked.
+
+**Fix.** The door searches the store before a removal that is not forced. It keeps no backup for a clone or a manifest while a table is handed over, unless the request says that its caller minds that.
+
+**Cost.** The search now counts towards the call's timeout. An earlier release's `tamp` cannot clone, or export a backup, while any table is handed over.
+
+**Test.** `TestRemovingALostFileNamesTheDeletedInputsThatARollbackBroughtBack` and `TestFilesThatWereHandedOverArePromisedToNobodyElse`.
