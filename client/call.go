@@ -167,8 +167,17 @@ func releaseCall(request *tampv1.ReleaseRequest) *tampv1.Call {
 	return &tampv1.Call{Request: &tampv1.Call_Release{Release: request}}
 }
 
+// capabilities returns the client's, and some more. Package parquet's way to keep the rules of tied cells also keeps those of published tables.
+func (c *Client) capabilities(more ...string) []string {
+	all := append(slices.Clip(c.config.Capabilities), more...)
+	if slices.Contains(all, "parquet+cells") {
+		all = append(all, "parquet+engines")
+	}
+	return all
+}
+
 func (c *Client) beginCall(table string, capabilities ...string) *tampv1.Call {
-	capabilities = append(slices.Clip(c.config.Capabilities), capabilities...)
+	capabilities = c.capabilities(capabilities...)
 	return &tampv1.Call{Request: &tampv1.Call_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: table, Capabilities: capabilities}}}
 }
 

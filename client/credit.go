@@ -169,7 +169,7 @@ func (c *credit) unlockAndRefill(now time.Duration) {
 		c.size = max(c.size/2, minBlockTokens)
 	}
 	c.asking, c.askedAt = true, now
-	request, from := &tampv1.TakeBlockRequest{Shard: c.shard, Count: uint32(c.size), Capabilities: c.client.config.Capabilities}, c.origin
+	request, from := &tampv1.TakeBlockRequest{Shard: c.shard, Count: uint32(c.size), Capabilities: c.client.capabilities()}, c.origin
 	c.mu.Unlock()
 	c.client.session.ask(newCall(&tampv1.Call{Request: &tampv1.Call_TakeBlock{TakeBlock: request}}, func(answer *tampv1.Answer) {
 		c.answered(answer, from, now)

@@ -199,8 +199,8 @@ func (a *admission) newColumns(fresh []*Field) (added []*Field, err error) {
 		if err := cmp.Or(CheckNames(func(name string) bool { return named[name] != nil }), checkCase(s.Columns, fresh, "")); err != nil {
 			return nil, err
 		}
-		if count := len(s.Columns) + len(fresh); count > MaxColumns {
-			return nil, fmt.Errorf(`the table would have %d columns, and the limit is %d; drop some with "tamp table drop-columns"`, count, MaxColumns)
+		if err := CheckCount(len(s.Columns) + len(fresh)); err != nil {
+			return nil, fmt.Errorf(`%w; drop some with "tamp table drop-columns"`, err)
 		}
 	}
 	for _, c := range fresh {
@@ -284,4 +284,12 @@ func loosened(f *Field) *Field {
 		return f
 	}
 	return f.rebuilt(func(part *Field) { part.Size = 0 })
+}
+
+// CheckCount refuses a table more than [MaxColumns].
+func CheckCount(columns int) error {
+	if columns > MaxColumns {
+		return fmt.Errorf("the table would have %d columns, and the limit is %d", columns, MaxColumns)
+	}
+	return nil
 }

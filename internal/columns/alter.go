@@ -43,6 +43,9 @@ func Alter(table Spec, formatOptions string) (Change, error) {
 	if err := wanted.CheckColumns(wanted); err != nil && len(wanted.Columns) > 0 {
 		return change, err
 	}
+	if err := CheckCount(len(wanted.Columns)); err != nil && len(wanted.Columns) > len(before.Columns) {
+		return change, err
+	}
 	after, err := before.extended(wanted)
 	switch {
 	case err == nil:

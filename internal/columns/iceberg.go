@@ -27,7 +27,8 @@ func (t Type) Iceberg() string {
 }
 
 // CheckIceberg names a column that some engine would misread, and what to do about it.
-func (s *Schema) CheckIceberg() (err error) {
+func (s *Schema) CheckIceberg() error {
+	err := s.checkDeclaredTies()
 	for _, c := range s.Columns {
 		c.Walk(func(path string, f *Field) {
 			if cause, cure := f.icebergFault(); cause != "" && err == nil {

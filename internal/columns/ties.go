@@ -66,3 +66,15 @@ func (t Ties) CheckColumns(rows *Schema) error {
 			return kind == "TIMESTAMP" || c.Type.Logical == "DATE"
 		}))
 }
+
+// checkDeclaredTies is CheckColumns for those tied columns that the table has so far.
+func (s *Schema) checkDeclaredTies() error {
+	declared := s.Ties
+	if s.Column(s.PartitionBy) == nil {
+		declared.PartitionBy = ""
+	}
+	if s.Column(s.WindowBy) == nil {
+		declared.WindowBy = ""
+	}
+	return declared.CheckColumns(s)
+}

@@ -733,8 +733,12 @@ type LostIngests struct {
 	AfterRemoval uint64         `protobuf:"fixed64,8,opt,name=after_removal,json=afterRemoval,proto3" json:"after_removal,omitempty"`
 	// The request of the last that the adopted table had. Only later ones can be repeats of those that were lost.
 	AdoptedRemoval uint64 `protobuf:"fixed64,9,opt,name=adopted_removal,json=adoptedRemoval,proto3" json:"adopted_removal,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The table has been dropped in the adopted history, so any that has its name is another.
+	Dropped bool `protobuf:"varint,20,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	// No table had the name at the takeover.
+	Absent        bool `protobuf:"varint,21,opt,name=absent,proto3" json:"absent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LostIngests) Reset() {
@@ -828,6 +832,20 @@ func (x *LostIngests) GetAdoptedRemoval() uint64 {
 		return x.AdoptedRemoval
 	}
 	return 0
+}
+
+func (x *LostIngests) GetDropped() bool {
+	if x != nil {
+		return x.Dropped
+	}
+	return false
+}
+
+func (x *LostIngests) GetAbsent() bool {
+	if x != nil {
+		return x.Absent
+	}
+	return false
 }
 
 // Every step is safe against any delay or repetition. Its outcome has the shard's ClusterRecord.
@@ -1251,7 +1269,7 @@ const file_internal_wire_salvage_proto_rawDesc = "" +
 	"\x05lists\x18\x01 \x03(\v2\x16.tamp.wire.LostIngestsR\x05lists\x12\x1f\n" +
 	"\vlast_number\x18\x02 \x01(\x04R\n" +
 	"lastNumber\x12\x1a\n" +
-	"\bunlisted\x18\x04 \x01(\x04R\bunlisted\"\xdf\x02\n" +
+	"\bunlisted\x18\x04 \x01(\x04R\bunlisted\"\x91\x03\n" +
 	"\vLostIngests\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12&\n" +
 	"\x04spec\x18\x02 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12+\n" +
@@ -1261,7 +1279,9 @@ const file_internal_wire_salvage_proto_rawDesc = "" +
 	"\tsuccessor\x18\x06 \x01(\x04R\tsuccessor\x12-\n" +
 	"\bremovals\x18\a \x03(\v2\x11.tamp.v1.DeletionR\bremovals\x12#\n" +
 	"\rafter_removal\x18\b \x01(\x06R\fafterRemoval\x12'\n" +
-	"\x0fadopted_removal\x18\t \x01(\x06R\x0eadoptedRemoval\"\x8f\x03\n" +
+	"\x0fadopted_removal\x18\t \x01(\x06R\x0eadoptedRemoval\x12\x18\n" +
+	"\adropped\x18\x14 \x01(\bR\adropped\x12\x16\n" +
+	"\x06absent\x18\x15 \x01(\bR\x06absent\"\x8f\x03\n" +
 	"\vSalvageStep\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.tamp.wire.SalvageStep.KindR\x04kind\x12\x12\n" +
 	"\x04list\x18\x02 \x01(\x04R\x04list\x12\x16\n" +

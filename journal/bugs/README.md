@@ -458,6 +458,8 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 - [A salvage ignored the removals of rows around its writes](a-salvage-ignored-removals-of-rows.md)
 - [A salvage ignores a drop that found no files](a-salvage-ignores-a-drop-that-found-no-files.md)
 - [A salvage shut out a lost import](a-salvage-shut-out-a-lost-import.md)
+- [A salvage missed what followed its takeover](a-salvage-missed-what-followed-the-takeover.md)
+- [A new table skipped two checks of its columns](a-new-table-skipped-two-checks.md)
 - [A stalled restore freed a later one's backup](a-stalled-restore-freed-a-backup.md)
 - [A writer shut out a lost import (partly open)](a-writer-shut-out-a-lost-import.md)
 - [Bare calls skipped checks that keep files](checks-that-only-the-program-made.md)

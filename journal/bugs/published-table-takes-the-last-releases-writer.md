@@ -4,6 +4,9 @@
 
 **Cause.** The newer rules for published files have no capability of their own, so `parquet+cells` passes.
 
-**Not fixed.** It needs a new capability at level 4, declared by every writer and worker. That was not tried.
+**Fix.** A table that is published at level 4 needs `parquet+engines` of its writers. Python declares it, and so does a Go client that has `parquet.TiedCells`.
+Asking it of every published table would stop each running writer of the last release at `tamp upgrade finish`, though nearly all write sound files.
 
-**Test.** `TestKnownBugAPublishedTableTakesAWriterOfTheLastRelease`.
+**Cost.** A table that was published earlier takes those writers until it is published anew. The last release's workers still merge both kinds.
+
+**Test.** `TestATableThatIsPublishedAtLevel4TakesNoWriterOfTheLastRelease`.

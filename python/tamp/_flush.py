@@ -21,7 +21,7 @@ from ._replacing import Replacement
 from ._rows import as_table, detached
 
 # A table takes no rows from a writer that lacks what it needs.
-_CAPABILITIES = ["parquet+cells"]
+_CAPABILITIES = ["parquet+cells", "parquet+engines"]
 _MAX_LEASES = 3
 # A larger flush takes several rounds, so that no request nears the node's limit on size.
 _APPENDS_PER_ROUND = 1000

@@ -17,7 +17,7 @@ func TestAnEarlierUploadOutlastsTheLoadsFromBeforeTheRecovery(t *testing.T) {
 		w.apply(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: spec}}})
 		load := &wire.Command{Op: &wire.Command_BeginEdition{BeginEdition: &tampv1.BeginEditionRequest{Table: "p"}}}
 		w.apply(load)
-		begin := &tampv1.BeginIngestRequest{Table: "p", Capabilities: []string{"parquet+cells"}}
+		begin := &tampv1.BeginIngestRequest{Table: "p", Capabilities: []string{"parquet+cells", "parquet+engines"}}
 		upload := w.put(heldOf(w.apply(&wire.Command{Op: &wire.Command_BeginIngest{BeginIngest: begin}})).prefix + "lost")
 		w.override()
 		w.apply(&wire.Command{Op: &wire.Command_RecordLives{RecordLives: &wire.RecordLives{Lives: []uint64{1}}}})

@@ -110,22 +110,34 @@ func (s Salvager) ofShard(ctx context.Context, shard uint32, req *tampv1.Salvage
 				names = append(names, name)
 			}
 			l := &list{Salvager: s, req: req, shard: shard, number: page.GetNumber(), did: &tampv1.TableSalvage{Table: name}, consent: catalog.Consent{Blind: req.GetRepeated()}}
-			lists[name], report.Tables = append(lists[name], l), append(report.Tables, l.did)
+			l.ingests, report.Tables = asked.GetSalvage().GetDid().GetLeft(), append(report.Tables, l.did)
+			place := len(lists[name])
+			if slices.ContainsFunc(page.GetIngests(), catalog.IsSalvagedCopy) {
+				place = 0 // It has lost the start of an earlier list again.
+			}
+			lists[name] = slices.Insert(lists[name], place, l)
 		}
 	}
-	err := s.each(ctx, len(names), parallelTables, func(ctx context.Context, i int) error {
-		for _, l := range lists[names[i]] {
-			if err := l.run(ctx); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
+	err := s.each(ctx, len(names), parallelTables, func(ctx context.Context, i int) error { return runInOrder(ctx, lists[names[i]]) })
 	if err == nil && !req.GetDryRun() {
 		// An earlier try may have committed the last of them.
 		err = chores.Settle(ctx, s.Cluster, shard)
 	}
 	return report, err
+}
+
+// runInOrder takes one table's lists. Once one stops the others wait, or its rows would later hide theirs.
+func runInOrder(ctx context.Context, lists []*list) error {
+	stopped := false
+	for _, l := range lists {
+		if stopped {
+			l.did.Left, l.did.Obstacle = l.ingests, "these ingests wait for the table's earlier ones"
+		} else if err := l.run(ctx); err != nil {
+			return err
+		}
+		stopped = l.did.Left > 0
+	}
+	return nil
 }
 
 // A list is the salvage of one wire.LostIngests.
@@ -134,6 +146,7 @@ type list struct {
 	req     *tampv1.SalvageRequest
 	shard   uint32
 	number  uint64
+	ingests uint64 // At first.
 	did     *tampv1.TableSalvage
 	consent catalog.Consent
 	// givingUp is set for the second try at an ingest, once its obstacle is known.

@@ -77,7 +77,7 @@ func overlay[M any, P interface {
 func (c *Catalog) createTable(spec *tampv1.TableSpec, importName string) *wire.Outcome {
 	spec = overlay(&tampv1.TableSpec{Policy: defaultPolicy}, spec)
 	if spec.Iceberg != nil {
-		spec.Iceberg = overlay(&tampv1.Iceberg{KeepMs: defaultKeepMs}, spec.Iceberg)
+		spec.Iceberg = overlay(&tampv1.Iceberg{KeepMs: defaultKeepMs, Strict: c.Level() >= wire.Level4 && spec.Restoring == ""}, spec.Iceberg)
 	}
 	t := c.Table(spec.GetName())
 	switch {
@@ -105,6 +105,9 @@ func (c *Catalog) createTable(spec *tampv1.TableSpec, importName string) *wire.O
 func (t *Table) asCreated(spec *tampv1.TableSpec) *tampv1.TableSpec {
 	spec = overlay(spec, &tampv1.TableSpec{Schema: t.spec.GetSchema()})
 	spec.Downsampling = t.spec.GetDownsampling()
+	if spec.Iceberg != nil {
+		spec.Iceberg.Strict = t.spec.GetIceberg().GetStrict()
+	}
 	return spec
 }
 

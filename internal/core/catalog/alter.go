@@ -44,7 +44,7 @@ func (c *Catalog) alterTable(cmd *wire.Command, req *tampv1.AlterTableRequest) *
 		return &wire.Outcome{Table: t.Info(), TotalsLag: t.Tidying()}
 	}
 	spec := overlay(t.spec, &tampv1.TableSpec{Policy: req.GetPolicy(), FormatOptions: req.GetFormatOptions(), Schema: req.GetSchema()})
-	spec.Iceberg = t.published(req.GetIceberg())
+	spec.Iceberg = t.published(req.GetIceberg(), c.Level())
 	spec = c.downsampledAs(t, spec, req.GetDownsampling())
 	if req.GetRestored() {
 		spec.Restoring = ""

@@ -99,6 +99,7 @@ func (c *Catalog) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
 			`If nothing else needs them, such as a cluster that imported them, first run "tamp resume --deleting" on it`, req.GetTable())
 	}
 	c.noteCopy(t)
+	c.noteDropOfTable(t)
 	c.cancelIn(t, func(Span) bool { return true })
 	c.closeIngests(t)
 	c.dropCells(t, &tampv1.Cells{})

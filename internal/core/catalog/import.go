@@ -95,15 +95,13 @@ func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
 					"%q was already imported into this table, with other details or in another run, and a path is imported only once", f.GetPath())
 			}
 		}
-		if reason := cmp.Or(t.expired(run.LastWindow()), t.impossibleWindow(run.GetWindow()), unjoinedWindows(joining, run)); reason != "" && !outcome.Present[i] {
+		closed := c.closedCell(t, rules.CellOf(run), entrance{imported: run, dryRun: req.GetDryRun()})
+		if reason := cmp.Or(closed, unjoinedWindows(joining, run)); reason != "" && !outcome.Present[i] {
 			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%s", reason)
 		}
 		if !outcome.Present[i] && t.spec.GetIceberg() != nil {
 			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
 				`table %q is published, and engines may misread imported files: import into one that is not, and then run "tamp table alter --iceberg"`, req.GetTable())
-		}
-		if reason := c.overwritesFolded(t, rules.CellOf(run), req.GetDryRun()); reason != "" && !outcome.Present[i] {
-			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%s", reason)
 		}
 		if !outcome.Present[i] && t.exported {
 			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "table %q was exported, so it takes no more rows: import into a new table", req.GetTable())
@@ -158,30 +156,6 @@ func (c *Catalog) Releasable(t *Table, partBytes int) iter.Seq[*tampv1.Unneeded]
 // mayHaveBorrowed reports whether a table may have imported another cluster's files with nothing to say so.
 func (c *Catalog) mayHaveBorrowed(t *Table) bool {
 	return !t.borrowingKnown && c.Backups().GetLast() >= OldHoldsFrom
-}
-
-// overwritesFolded says why an imported run could hide a folded row of its cell, or returns "". Folded rows come by imports,
-// restores and clones too, and nothing marks them then, so any run from before this import may have some.
-func (c *Catalog) overwritesFolded(t *Table, cell Cell, dryRun bool) string {
-	if reason := t.uncorrectable(cell, nil); reason != "" && t.mergedBytes > 0 {
-		return reason
-	}
-	// A door makes a dry run of each import, which changes nothing and so needs no level.
-	if !dryRun && c.Level() < wire.Level4 || t.spec.GetDownsampling() == nil || !t.NewestWins() || cell.Window > t.lastFoldedWindow() {
-		return ""
-	}
-	if !slices.ContainsFunc(t.Around(t.beforeImport(cell), 1, nil), func(run Run) bool { return run.Position <= t.beforeImport(cell).Last }) {
-		return ""
-	}
-	return fmt.Sprintf("%s, and has rows of window %d that may be folded, which an imported row could not overwrite", t.describeFolded(), cell.Window)
-}
-
-// beforeImport returns the last place in a window's cell that is older than the import which is under way, or about to begin.
-func (t *Table) beforeImport(cell Cell) Span {
-	if t.importing {
-		return Place{Cell: t.home(cell), Position: t.importBegan}.Span()
-	}
-	return endOf(t.home(cell))
 }
 
 // needsOfJudgedImport adds what overwritesFolded reads.

@@ -1,8 +1,6 @@
 package catalog
 
 import (
-	"cmp"
-
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -25,10 +23,6 @@ func (c *Catalog) closeIngests(t *Table) {
 	}
 }
 
-// closedCell says why a cell takes no ingest, or returns "".
-func (t *Table) closedCell(cell Cell, r *tampv1.Replacement) string {
-	return cmp.Or(t.expired(cell.Window), t.impossibleWindow(cell.Window), t.uncorrectable(cell, r))
-}
 
 // commitIngest returns nil if it added the result's runs, and otherwise the answer. Only a salvaged copy has an original.
 func (c *Catalog) commitIngest(l *lease, req *wire.Result, from Origin, original *wire.Ingest) *wire.Outcome {
@@ -39,7 +33,7 @@ func (c *Catalog) commitIngest(l *lease, req *wire.Result, from Origin, original
 			return invalid("a run has no files")
 		}
 		// A replayed step is a duplicate, even if its windows have expired since.
-		if reason := t.closedCell(run.Cell, req.Rare.GetReplace()); reason != "" && !replay {
+		if reason := c.closedCell(t, run.Cell, entrance{replace: req.Rare.GetReplace()}); reason != "" && !replay {
 			return c.refuseForGood(l, req, invalid("%s", reason))
 		}
 	}

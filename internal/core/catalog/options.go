@@ -16,7 +16,11 @@ const parquetFormat = "parquet"
 
 // needsOfParquet keeps from workers of earlier releases the tables whose files they would take for damaged, or merge wrongly.
 // Tied cells need writers and workers that know of them. Those also write the table's field ids, which a published one needs.
+// A table that was published below level 4 keeps its writers, though they may store what engines cannot read.
 func needsOfParquet(spec *tampv1.TableSpec) needs {
+	if spec.GetIceberg().GetStrict() && spec.GetFormat() == parquetFormat {
+		return needs{ofWriters: "parquet+engines", ofWorkers: "parquet+cells", published: true}
+	}
 	if tiesOf(spec) != (ties{}) || spec.GetIceberg() != nil && spec.GetFormat() == parquetFormat {
 		return needs{ofWriters: "parquet+cells", ofWorkers: "parquet+cells", published: spec.GetIceberg() != nil}
 	}

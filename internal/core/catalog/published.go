@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -22,14 +23,14 @@ func Unpublished(spec *tampv1.TableSpec) string {
 }
 
 // published returns how a table is published after a change, which may be nil.
-func (t *tableState) published(change *tampv1.IcebergChange) *tampv1.Iceberg {
+func (t *tableState) published(change *tampv1.IcebergChange, level uint32) *tampv1.Iceberg {
 	before := t.spec.GetIceberg()
 	if change == nil {
 		return before
 	} else if change.GetOff() {
 		return nil
 	}
-	after := overlay(before, &tampv1.Iceberg{KeepMs: change.GetKeepMs(), Tags: change.Tags})
+	after := overlay(before, &tampv1.Iceberg{KeepMs: change.GetKeepMs(), Tags: change.Tags, Strict: before == nil && level >= wire.Level4})
 	after.KeepMs = cmp.Or(after.KeepMs, defaultKeepMs)
 	if before == nil && t.size.runs > 0 {
 		after.Unchecked = t.revision + 1

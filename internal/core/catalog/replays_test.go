@@ -72,8 +72,8 @@ func TestPublishingEndsEveryIngestThatIsUnderWay(t *testing.T) {
 	c := New(0, 1, nil)
 	applyLines(t, c,
 		`create_table {spec {name: "t" format: "parquet" format_options: "{\"sort_by\":[\"k\"],\"partition_by\":\"p\"}"}}`,
-		`take_block {count: 9 capabilities: "parquet+cells"}`,
-		`begin_ingest {table: "t" capabilities: "parquet+cells"}`,
+		`take_block {count: 9 capabilities: ["parquet+cells", "parquet+engines"]}`,
+		`begin_ingest {table: "t" capabilities: ["parquet+cells", "parquet+engines"]}`,
 		`alter_table {table: "t" iceberg {}}`)
 	for _, step := range [][2]string{
 		{`commit {#11 runs {file(11, a, 1, k, k)}}`, "LATE"},

@@ -159,11 +159,13 @@ func resultOfLost(in *wire.Ingest) *wire.Result {
 
 // judgeLost says whether an ingest's producer has replayed it, or else why it cannot be committed.
 func (c *Catalog) judgeLost(p *prospect, in *wire.Ingest) (replayed bool, obstacle string) {
-	if p.Table == nil {
+	if p.Table == nil && rules.RestoredFrom(in.Producer) != 0 && c.Level() >= wire.Level4 {
+		return false, `there is no such table now, since its restore was lost too: repeat "tamp table restore"`
+	} else if p.Table == nil {
 		return false, `there is no such table now: bring it back with "tamp table restore", or create it as it was`
 	}
 	// A namesake's sequences say nothing of this table's.
-	if id := uint64(p.table); (id == p.list.Predecessor || id == p.list.Successor) && !p.step.UndoDeletions {
+	if (uint64(p.table) == p.list.Predecessor || p.isSuccessor()) && !p.step.UndoDeletions {
 		return false, p.outOfOrder(in)
 	}
 	var last uint64
@@ -197,7 +199,7 @@ func (c *Catalog) judgeLost(p *prospect, in *wire.Ingest) (replayed bool, obstac
 		return false, cmp.Or(p.noWrites(), p.Phase().NoReads(p.spec.GetName()))
 	}
 	for run := range runstore.Each(string(in.Runs)) {
-		if reason := p.closedCell(run.Cell, nil); reason != "" {
+		if reason := c.closedCell(p.Table, run.Cell, entrance{}); reason != "" {
 			return false, reason
 		}
 	}

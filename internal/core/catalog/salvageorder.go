@@ -64,6 +64,11 @@ func (c *Catalog) compareTables(local *Catalog, list *wire.LostIngests) {
 	}
 	switch list.Removals = lost.removals(); {
 	case adopted == nil:
+		// An operator brings it back for the salvage. But the new table will not know of the old one's last removals.
+		if list.Absent = true; hadDropped(c, lost.table) && c.hasTable(lost.table) {
+			last := c.peek(lost.table).deletions.GetLastRequest()
+			list.Dropped = last != 0 && countThrough(list.Removals, last) == 0
+		}
 		return
 	case hadDropped(local, adopted.table):
 		list.Predecessor = uint64(adopted.table)
@@ -80,11 +85,34 @@ func (c *Catalog) compareTables(local *Catalog, list *wire.LostIngests) {
 	}
 }
 
+// noteDropOfTable precedes one. That of a list's predecessor only repeats a lost drop, and an unfinished table has had no write.
+func (c *Catalog) noteDropOfTable(t *Table) {
+	if c.Level() < wire.Level4 || t.Phase().Unfinished() != "" {
+		return
+	}
+	for i, list := range salvage.get(c).GetLists() {
+		madeInVain := list.Absent && t.lastPosition == 0 && t.deletions.GetLastRequest() == 0
+		if list.Spec.GetName() == t.spec.GetName() && list.Predecessor != uint64(t.table) && !madeInVain {
+			had := salvage.get(c)
+			next := &wire.Salvage{Lists: slices.Clone(had.Lists), LastNumber: had.LastNumber, Unlisted: had.Unlisted}
+			next.Lists[i] = withIngests(list, list.Ingests)
+			next.Lists[i].Dropped = true
+			salvage.set(c, next)
+		}
+	}
+}
+
+// isSuccessor reports whether the table has taken the name of the list's own, which was dropped.
+func (p *prospect) isSuccessor() bool { return p.list.Dropped || uint64(p.table) == p.list.Successor }
+
+// IsSalvagedCopy reports whether a salvage committed an ingest, which then has its original's id.
+func IsSalvagedCopy(in *wire.Ingest) bool { return in.Id != mix(uint64(in.Incarnation), in.Counter) }
+
 // withIngests returns a list like another.
 func withIngests(list *wire.LostIngests, ingests []*wire.Ingest) *wire.LostIngests {
 	return &wire.LostIngests{
 		Number: list.Number, Spec: list.Spec, Ingests: ingests, WritesGivenUp: list.WritesGivenUp, Predecessor: list.Predecessor, Successor: list.Successor,
-		Removals: list.Removals, AfterRemoval: list.AfterRemoval, AdoptedRemoval: list.AdoptedRemoval,
+		Removals: list.Removals, AfterRemoval: list.AfterRemoval, AdoptedRemoval: list.AdoptedRemoval, Dropped: list.Dropped, Absent: list.Absent,
 	}
 }
 
@@ -96,17 +124,20 @@ func (p *prospect) misplacedCopy(in *wire.Ingest) string {
 		return `it is part of a restore of the table that had not ended: repeat that with "tamp table restore"`
 	case in.Sequence == 1 && p.lastPosition > 0:
 		return `it is part of a restore of the table, whose rows may count twice beside those that it has now. Repeat "tamp table restore" if they are missing, and give this up`
+	case in.Sequence == 1:
+		return `it is part of a restore of the table, which also brought sequences and joined windows: drop the empty table, and repeat "tamp table restore". ` +
+			`If its backup is gone, fetch the uploads, add them with "tamp put", and give this up`
 	}
 	return ""
 }
 
 // outOfOrder says which removal of rows a lost ingest would undo, or be undone by. It returns "" if there is none.
 func (p *prospect) outOfOrder(in *wire.Ingest) string {
-	switch uint64(p.table) {
-	case p.list.Predecessor:
+	switch {
+	case uint64(p.table) == p.list.Predecessor:
 		return `it came after the table was dropped and made again, which was lost too. Repeat that first: "tamp resume TABLE --deleting", the drop, ` +
 			"and the creation or the restore. To keep the dropped table instead, and put these rows in it, " + addUndoDeletions
-	case p.list.Successor:
+	case p.isSuccessor():
 		return "its table has since been dropped, and another has its name. To put these rows in that one, " + addUndoDeletions
 	}
 	later, lacking, forgotten := p.removalsAround(in)

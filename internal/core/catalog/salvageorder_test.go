@@ -36,7 +36,10 @@ func (c *backedUp) act(t *testing.T, steps string) {
 		case "drop1", "drop2":
 			do(`alter_table {table: "t" id: %d revision: %d drop {min_window: %s max_window: %[3]s}}`, c.byName["t"], c.Table("t").revision, step[4:])
 		case "remake":
+			c.act(t, "unmake make")
+		case "unmake":
 			do(`drop_table {table: "t" id: %d}`, c.byName["t"])
+		case "make":
 			do(`create_table {spec {name: "t" format: "f" merge_rule: MERGE_RULE_APPEND_ONLY}}`)
 		case "fill":
 			lease := do(`begin_ingest {table: "t"}`)
@@ -83,7 +86,15 @@ func TestASalvageKeepsEachWriteOnItsSideOfEveryRemovalOfRows(t *testing.T) {
 		{shared: "write", lost: "remake fill write", obstacle: "dropped and made again"},
 		{shared: "write", lost: "remake fill write", undo: true, obstacle: "count twice"},
 		{shared: "write", lost: "remake fill write", repeated: "remake fill", committed: 1},
-		{shared: "write", lost: "remake fill write", repeated: "remake", committed: 2},
+		{shared: "write", lost: "remake fill write", repeated: "remake", obstacle: "sequences and joined windows"},
+		{shared: "write", lost: "remake fill write", repeated: "remake remake fill", undo: true, committed: 1},
+		{lost: "write", repeated: "remake", obstacle: "has since been dropped"},
+		{lost: "write", repeated: "remake", undo: true, committed: 1},
+		{lost: "write", adopted: "remake", repeated: "remake", obstacle: "has since been dropped"},
+		{lost: "remake write", repeated: "remake remake", obstacle: "has since been dropped"},
+		{lost: "write", adopted: "unmake", repeated: "make remake", committed: 1},
+		{lost: "write", adopted: "unmake", repeated: "make write remake", obstacle: "has since been dropped"},
+		{shared: "write", lost: "write", adopted: "delete finish unmake", repeated: "make", obstacle: "has since been dropped"},
 	} {
 		loser := newBackedUp()
 		loser.do(loser.coldStart(1))

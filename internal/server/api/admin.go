@@ -27,12 +27,19 @@ func (s *Service) CreateTable(ctx context.Context, req *tampv1.CreateTableReques
 	}
 	// A restore takes a table as it was.
 	if spec := req.GetSpec(); spec.GetFormat() == parquetFormat && spec.GetRestoring() == "" {
-		if _, err := columns.OfTable(spec, columns.Load); err != nil {
+		schema, err := columns.OfTable(spec, columns.Load)
+		if err == nil && spec.Schema == "" { // So does an import of an export, whose spec has a schema.
+			err = columns.CheckCount(len(schema.Columns))
+		}
+		if err != nil {
 			return nil, badRequest(err)
 		}
 	}
 	if err := checkPublished(req.Spec, req.GetSpec().GetRestoring() == ""); err != nil {
 		return nil, err
+	}
+	if published := req.GetSpec().GetIceberg(); published != nil && !s.storesLevel4() {
+		published.Strict = false // The spec is from another cluster, and a member of this one may not know the field.
 	}
 	if err := s.checkRestorer(ctx, req.Spec); err != nil {
 		return nil, err

@@ -1,0 +1,33 @@
+package disaster
+
+import (
+	"context"
+	"testing"
+)
+
+func TestTheWritesThatTwoTakeoversLostAreSalvagedInOrder(t *testing.T) {
+	r := start(t, oneNode)
+	r.tamp("table", "create", "t")
+	r.tamp("table", "create", "halfway")
+	r.loseTo(func() {
+		r.add("t", "k", "old")
+		r.add("halfway", "k", "old")
+		r.tamp("table", "drop-windows", "halfway", "--window", "0", "--yes")
+		r.add("halfway", "k", "new")
+	}, func() { r.add("t", "other", "x") })
+	r.loseTo(func() {
+		r.add("t", "k", "new")
+		// It stops at the lost drop, and then waits for a link in vain.
+		salvaging, stop := r.operator, func() {}
+		salvaging.ctx, stop = context.WithCancel(r.ctx)
+		wait := salvaging.inBackground("salvage", "halfway")
+		r.await("the first copy", func() bool { return r.table("halfway").Files > 0 })
+		stop()
+		_ = wait()
+	}, func() {})
+	r.wantFailure("could not be committed", "salvage", "t")
+	r.wantValues("t", "x")
+	r.tamp("salvage", "--as-newest", "--undo-deletions")
+	r.wantValues("t", "new", "x")
+	r.wantValues("halfway", "new")
+}
