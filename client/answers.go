@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"regexp"
+	"slices"
 	"strings"
 
 	"google.golang.org/grpc/codes"
@@ -15,8 +16,26 @@ import (
 // one can have nearly any code, and only its words tell it from a node's.
 var madeUp = regexp.MustCompile(`^(stream terminated by RST_STREAM|server closed the stream without|unexpected HTTP status|unexpected EOF|malformed header|transport: )`)
 
+// A node's own code gives none of these with no refusal. Only its gRPC library or the client's does, in these words.
+var (
+	unusedCodes = []codes.Code{codes.Unknown, codes.ResourceExhausted, codes.Unimplemented, codes.Internal}
+	ofLibrary   = regexp.MustCompile(`^(grpc: |unknown (method|service) |method \w+ not implemented|trying to send |header list size)`)
+)
+
 // isOfProxy reports whether no node gave a status, which then says nothing of the call.
-func isOfProxy(err error) bool { return madeUp.MatchString(status.Convert(err).Message()) }
+func isOfProxy(err error) bool {
+	st, isStatus := status.FromError(err)
+	return madeUp.MatchString(st.Message()) ||
+		isStatus && slices.Contains(unusedCodes, st.Code()) && !ofLibrary.MatchString(st.Message()) && statedRefusal(err) == nil
+}
+
+// withoutProxysDenial makes a passing failure of a bare denial, if the cluster's nodes all state theirs.
+func (c *Client) withoutProxysDenial(err error) error {
+	if c.membership.statesDenials.Load() && refusalOf(err) != nil && statedRefusal(err) == nil {
+		return status.Errorf(codes.Unavailable, "a denial that may be a proxy's: %s", status.Convert(err).Message())
+	}
+	return err
+}
 
 // isExplanation reports whether a node has itself said why it cannot end a call now.
 func isExplanation(err error) bool {

@@ -15,6 +15,8 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
+const levelOfStatedDenials = 4
+
 // A client belongs to one cluster. It learns which before its first call, and names it in every call, so a
 // node of another cluster refuses the call instead of acting on it. That covers both an address that was
 // mistyped and one that is later reused.
@@ -26,6 +28,8 @@ type membership struct {
 	// from any of them may take this one's place, as when a restore is done again. Only the holder of surveying uses them.
 	ancestors []uint64
 	restored  atomic.Bool // Its cluster has an ancestor.
+	// Its cluster has no node of a release that gives bare denials.
+	statesDenials atomic.Bool
 	// surveying holds a token while one goroutine asks the nodes, and the others wait for its result.
 	surveying chan struct{}
 }
@@ -63,6 +67,7 @@ func (m *membership) join(id uint64, found clusters) {
 	for _, state := range found {
 		if genesis := state.GetGenesis(); genesis.GetClusterId() == id && !slices.Contains(m.ancestors, id) {
 			m.ancestors = append(m.ancestors, id)
+			m.statesDenials.Store(state.GetStoredLevel() >= levelOfStatedDenials)
 			if source := genesis.Source(); source != 0 {
 				m.ancestors = append(m.ancestors, source)
 				m.restored.Store(true)

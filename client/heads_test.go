@@ -41,3 +41,20 @@ func TestAListingLeavesAnUnfitNodeThatSendsNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestAListingThatHasBegunLeavesANodeWhoseDiskHangs(t *testing.T) {
+	script(t, 2, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {
+		cluster.Nodes[0].List = func(stream grpc.ServerStreamingServer[tampv1.Listing]) error {
+			_ = listing(1, nil, "ab")(stream)
+			state := proto.CloneOf(cluster.Nodes[0].State.Load())
+			state.Ready, state.Unfit = true, "a read of its disk hangs"
+			cluster.Nodes[0].State.Store(state)
+			<-stream.Context().Done()
+			return errUnavailable
+		}
+		cluster.Nodes[1].List = listing(1, nil, "ab", "cd")
+		if whole, err := c.List(timeout(t, 20*time.Second), &tampv1.ListFilesRequest{}); letters(whole) != "abcd" {
+			t.Fatal(whole, err)
+		}
+	})
+}

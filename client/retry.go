@@ -101,6 +101,7 @@ func (c *Client) tryNodes(ctx context.Context, call try, hasty bool) error {
 		if final, ok := errors.AsType[finalError](err); ok {
 			return final.error
 		}
+		err = c.withoutProxysDenial(err)
 		refusal, stranger := refusalOf(err), c.isOtherCluster(err)
 		switch {
 		case err == nil:
@@ -139,18 +140,23 @@ func (c *Client) tryNodes(ctx context.Context, call try, hasty bool) error {
 // ping's interval costs one timer. A slower one has the node's status asked for beside it, which tells a slow
 // call from a dead node. Those answers wait behind a large response on a slow link, so its bytes count too. alive is false
 // if the node gave no sign of life in this try. A node that has given none is left after listingDoubtLimit, if next is set and answers a ping.
-// If next is set, one that calls itself unfit is left too.
+// If next is set, one that calls itself unfit is left too, once its responses stop.
 func (n *node) guard(ctx context.Context, call try, patience, linger time.Duration, next *node) (alive bool, err error) {
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
 	var responses, statuses atomic.Int64
 	timer := time.AfterFunc(pingInterval, func() {
 		go func() {
-			for start := time.Now(); ctx.Err() == nil; sleep(ctx, pingInterval) {
+			start := time.Now()
+			for seen, flowed := int64(0), start; ctx.Err() == nil; sleep(ctx, pingInterval) {
+				if now := responses.Load(); now != seen {
+					seen, flowed = now, time.Now()
+				}
 				if state, err := n.Status(ctx, &tampv1.StatusRequest{}); err == nil || refusalOf(err) != nil {
 					statuses.Add(1)
-					worse := !state.GetReady() && !state.GetServing() || state.GetUnfit() != "" && next != nil
-					if err == nil && worse && responses.Load() == 0 && time.Since(start) >= linger {
+					unfit := state.GetUnfit() != "" && next != nil
+					worse := !state.GetReady() && !state.GetServing() || unfit
+					if err == nil && worse && responses.Load() == 0 && time.Since(start) >= linger || unfit && time.Since(flowed) >= maxLinger {
 						end(errElsewhere)
 					}
 				}

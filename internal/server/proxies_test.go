@@ -15,6 +15,7 @@ import (
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/proof/fakes/proxy"
+	"github.com/quarrystone/tamp/internal/server/servertest"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -102,12 +103,15 @@ func administer(t *testing.T, c *client.Client, name string, round uint64) {
 }
 
 func TestNoAnswerOfAProxyEndsAPlainCall(t *testing.T) {
+	t.Parallel()
 	p, c := behindProxy(t, startSecured(t, 2, client.InitOptions{Shards: 1, Replicas: 1}))
 	faults := proxy.Faults()
 	for i := range 2 * len(faults) {
-		p.Answer(faults[i/2], i%2 == 1)
-		changeAndDrop(t, c, fmt.Sprint("t", i))
-		administer(t, c, fmt.Sprint("a", i), uint64(i))
+		t.Run(fmt.Sprint("fault ", i/2, " acted ", i%2), func(t *testing.T) {
+			p.Answer(faults[i/2], i%2 == 1)
+			changeAndDrop(t, c, fmt.Sprint("t", i))
+			administer(t, c, fmt.Sprint("a", i), uint64(i))
+		})
 	}
 }
 
@@ -130,13 +134,28 @@ func TestABareDenialIsNoVerdictOnAChange(t *testing.T) {
 	p, c := behindProxy(t, s)
 	table, err := c.GetTable(t.Context(), "t")
 	check(t, err)
-	p.Answer(func(w http.ResponseWriter) {
-		w.Header().Set("Content-Type", "application/grpc")
-		w.Header().Set("Grpc-Status", "16")
-	}, true)
+	p.Answer(proxy.Status(codes.Unauthenticated), true)
 	if err := c.DropTable(t.Context(), "t", table.GetId()); !errors.Is(err, client.ErrUnknown) {
 		t.Errorf("a drop that was carried out was told: %v", err)
 	}
+}
+
+func TestAProxysDenialEndsNoReadAndNoSession(t *testing.T) {
+	p, c := behindProxy(t, startSecured(t, 1, client.InitOptions{Shards: 1, Replicas: 1}))
+	p.Answer(proxy.Status(codes.PermissionDenied), false)
+	if _, err := c.GetTable(t.Context(), "t"); err != nil {
+		t.Error(err)
+	}
+	ingest, err := c.BeginIngest(t.Context(), "t")
+	check(t, err)
+	ingest.Close()
+}
+
+func TestAPostedListingMayNotNameAnotherTable(t *testing.T) {
+	n := servertest.Start(t, 1, 1, 1, nil)[0]
+	expect(t, n, 200, "", "POST", "/v1/tables", `{"name": "a", "format": "f"}`)
+	expect(t, n, 200, "", "POST", "/v1/tables/a/files", `{"table": "a"}`)
+	expect(t, n, 400, "the body names table", "POST", "/v1/tables/a/files", `{"table": "b"}`)
 }
 
 func TestLateCopiesOfChangesLeaveASuccessorAlone(t *testing.T) {

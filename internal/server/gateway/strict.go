@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -66,11 +67,8 @@ func trackInput(next *runtime.ServeMux) http.Handler {
 type strictConn struct{ grpc.ClientConnInterface }
 
 func (c strictConn) Invoke(ctx context.Context, method string, args, reply any, options ...grpc.CallOption) error {
-	if err := checkRead(ctx); err != nil {
+	if err := cmp.Or(checkRead(ctx), ctx.Value(inputKey{}).(*input).checkTable(args)); err != nil {
 		return err
-	}
-	if given := ctx.Value(inputKey{}).(*input).table; given != "" && given != tableOf(args) {
-		return status.Errorf(codes.InvalidArgument, "the body names table %q, and the path %q", given, tableOf(args))
 	}
 	return c.ClientConnInterface.Invoke(ctx, method, args, reply, options...)
 }
@@ -79,7 +77,30 @@ func (c strictConn) NewStream(ctx context.Context, desc *grpc.StreamDesc, method
 	if err := checkRead(ctx); err != nil {
 		return nil, err
 	}
-	return c.ClientConnInterface.NewStream(ctx, desc, method, options...)
+	stream, err := c.ClientConnInterface.NewStream(ctx, desc, method, options...)
+	if err != nil {
+		return nil, err
+	}
+	return strictStream{stream, ctx.Value(inputKey{}).(*input)}, nil
+}
+
+type strictStream struct {
+	grpc.ClientStream
+	in *input
+}
+
+func (s strictStream) SendMsg(request any) error {
+	if err := s.in.checkTable(request); err != nil {
+		return err
+	}
+	return s.ClientStream.SendMsg(request)
+}
+
+func (in *input) checkTable(request any) error {
+	if in.table != "" && in.table != tableOf(request) {
+		return status.Errorf(codes.InvalidArgument, "the body names table %q, and the path %q", in.table, tableOf(request))
+	}
+	return nil
 }
 
 func checkRead(ctx context.Context) error {

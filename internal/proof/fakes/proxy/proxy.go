@@ -13,10 +13,13 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"google.golang.org/grpc/codes"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -72,7 +75,15 @@ func Faults() []Fault {
 			fmt.Fprint(w, []string{"<html>No</html>", "", `{"error":"no"}`}[i%3])
 		})
 	}
-	return faults
+	return append(faults, Status(codes.Unknown), Status(codes.ResourceExhausted), Status(codes.Unimplemented), Status(codes.Internal))
+}
+
+// Status returns a fault in gRPC's own form.
+func Status(code codes.Code) Fault {
+	return func(w http.ResponseWriter) {
+		w.Header().Set("Content-Type", "application/grpc")
+		w.Header().Set("Grpc-Status", strconv.Itoa(int(code)))
+	}
 }
 
 // Answer has a fault answer every other try of each call, before the node has acted or after. Nil ends that.
