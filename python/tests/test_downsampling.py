@@ -180,3 +180,11 @@ def test_a_longer_age_leaves_the_younger_rows(client: tamp.Client, command: Comm
     while "but for" in command("status", table):
         assert time.monotonic() < deadline
     until_folded(client, table, written, 4 + len(young))
+
+
+def test_windows_cannot_be_lengthened_once_rows_may_be_folded(
+    client: tamp.Client, table: str, command: Command
+) -> None:
+    create(client, table, samples(OLD, range(9)))
+    client.downsample(table, after=HOUR, step=STEP, columns=COLUMNS)
+    assert "pass for new ones" in command("table", "tie", table, "--window-by=time", "--window-length=1d")

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,7 +51,7 @@ func (s *Service) alteration(ctx context.Context, req *tampv1.AlterTableRequest)
 	if req.Id == 0 && (change.FormatOptions != "" || req.Iceberg != nil) {
 		req.Id, req.Revision = table.GetId(), table.GetRevision()
 	}
-	if err := checkPublishedChange(table.GetSpec(), req); err != nil && isCurrent {
+	if err := cmp.Or(checkPublishedChange(table.GetSpec(), req), checkFoldedWindows(table, change.FormatOptions)); err != nil && isCurrent {
 		return nil, err
 	}
 	if change.Extends {

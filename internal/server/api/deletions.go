@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -79,6 +80,11 @@ func deletionOf(req *tampv1.DeleteRowsRequest, spec *tampv1.TableSpec) (*wire.De
 	if err != nil {
 		return nil, badRequest(err)
 	}
+	for _, r := range req.Keys {
+		if err := checkKeys(spec, r.GetMinKey(), r.GetMaxKey()); err != nil {
+			return nil, err
+		}
+	}
 	filter := &tampv1.RowFilter{Keys: keys}
 	if req.Where != nil {
 		schema, err := schemaOf(spec)
@@ -95,6 +101,17 @@ func deletionOf(req *tampv1.DeleteRowsRequest, spec *tampv1.TableSpec) (*wire.De
 			Request: req.Request, Cells: cmp.Or(req.Cells, &tampv1.Cells{}), Description: describeDeletion(req.Where, keys), RequestedUnixMs: time.Now().UnixMilli(),
 		},
 	}, nil
+}
+
+// checkKeys refuses a Parquet table's plain value in place of its key, which starts with 00 or 01. It would lie above every row's.
+// The byte 02, or only bytes ff, may stand for that on purpose.
+func checkKeys(spec *tampv1.TableSpec, keys ...[]byte) error {
+	for _, key := range keys {
+		if spec.GetFormat() == parquetFormat && bytes.Count(key, []byte{0xff}) < len(key) && key[0] > 1 && string(key) != "\x02" {
+			return badRequest(fmt.Errorf("%.64q is no key of Parquet table %q: encode it as the format's guide says under Keys, or give a filter", key, spec.GetName()))
+		}
+	}
+	return nil
 }
 
 func describeDeletion(where *tampv1.Predicate, keys []*tampv1.KeyRange) string {

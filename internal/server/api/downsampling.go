@@ -106,3 +106,17 @@ func (s *Service) alterAndEndFolds(ctx context.Context, cmd *wire.Command) (*wir
 	}
 	return outcome, err
 }
+
+// checkFoldedWindows refuses options with longer windows for a table that may have folded rows. A window counts as folded
+// only once its end is old, so such a cell would pass for young, and its sums be overwritten.
+func checkFoldedWindows(table *tampv1.Table, options string) error {
+	if table.GetSpec().GetDownsampling() == nil || table.GetFiles() == 0 {
+		return nil
+	}
+	before, beforeErr := columns.Parse(table.GetSpec().GetFormatOptions())
+	after, afterErr := columns.Parse(options)
+	if beforeErr == nil && afterErr == nil && after.WindowSeconds > before.WindowSeconds {
+		return badRequest(fmt.Errorf(`table %q is downsampled, and in longer windows its folded rows would pass for new ones: use "tamp table alter --join-windows"`, table.GetSpec().GetName()))
+	}
+	return nil
+}

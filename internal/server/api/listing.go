@@ -142,7 +142,10 @@ func (s *Service) sendListing(head *tampv1.Listing, update catalog.Update, filte
 	if err := update.CheckRangeStart(filter); err != nil {
 		return badRequest(err)
 	}
-	var err error
+	err := checkKeys(head.Table.GetSpec(), filter.MinKey, filter.MaxKey)
+	if err != nil {
+		return err
+	}
 	if update.Pruner, err = prunerOf(head.Table.GetSpec(), filter); err != nil {
 		return err
 	}
