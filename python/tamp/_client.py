@@ -27,6 +27,7 @@ from ._replacing import Replacement
 from ._rows import as_table
 from ._schemas import Schemas
 from ._snapshot import Snapshot
+from ._sources import check_in_order
 from ._store import Stores
 from ._writing import Writer
 
@@ -244,6 +245,7 @@ class Client:
         If anything was written to those cells since, it changes nothing, and raises ConflictError.
         With no rows it erases them. partition and window may be left out where all of the cells have the same.
         """
+        check_in_order(rows, partition=partition, window=window)
         replacement, rows = Replacement(read), as_table(rows)
         if partition is None and not read._options.partition_by:
             partition = replacement.partition(bool(rows.num_rows))

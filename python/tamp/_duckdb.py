@@ -7,6 +7,7 @@ import pyarrow as pa
 import pyarrow.dataset as ds
 
 from ._columns import retyped
+from ._errors import Error
 
 if TYPE_CHECKING:
     import duckdb
@@ -36,6 +37,12 @@ def add_view(connection: "duckdb.DuckDBPyConnection", table: str, stored: pa.Sch
 
     The view is made in SQL. A relation holds its connection, so a connection that held one would never be freed.
     """
+    for (other,) in connection.execute("SELECT view_name FROM duckdb_views() WHERE database_name = 'temp'").fetchall():
+        if other != table and other.encode().lower() == table.encode().lower():
+            raise Error(
+                f"DuckDB would take table {table!r} for the connection's view {other!r}. "
+                "Give it another name, with tamp.union([snapshot], table=...)"
+            )
     columns, taken = [], set[bytes]()
     # DuckDB has changed a name that is empty, or that differs only in case from an earlier one, maybe to another column's.
     named = {name.encode().lower() for name in dataset.schema.names}

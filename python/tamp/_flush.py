@@ -19,6 +19,7 @@ from ._nodes import Message, Nodes, table_path
 from ._pool import REQUESTS_AT_ONCE, Pool
 from ._replacing import Replacement
 from ._rows import as_table, detached
+from ._sources import check_in_order
 
 # A table takes no rows from a writer that lacks what it needs.
 _CAPABILITIES = ["parquet+cells", "parquet+engines"]
@@ -111,6 +112,7 @@ def _checked(append: Append) -> _Part:
     """The parts share requests, so one that a node could not parse would take the others with it."""
     instance("a part of the flush", append, Append, "a tamp.Append")
     try:
+        check_in_order(append.rows, partition=append.partition, window=append.window)
         partition, window = checked_cell(append.partition, append.window)
         return _Part(
             replace(

@@ -63,6 +63,17 @@ def check_aligned(columns: Mapping[str, Any]) -> None:
             raise BadDataError(f"column {name!r} has another index than the series before it; make them a DataFrame")
 
 
+def check_in_order(rows: Any, **given: Any) -> None:
+    """Refuses a series for a frame's rows that has their labels in another order, if that would give one another value."""
+    for what, values in given.items() if _is_of("pandas", rows) else ():
+        if not _is_of("pandas", values) or not hasattr(values, "iloc") or values.index.equals(rows.index):
+            continue
+        if len(values) != len(rows) or not values.index.isin(rows.index).all():
+            continue
+        if not values.index.is_unique or not values.loc[rows.index].equals(values.set_axis(rows.index)):
+            raise BadDataError(f"the {what}s have the rows' index in another order; take them from the same frame")
+
+
 def _polars_holds(dtype: Any, test: Callable[[Any], bool]) -> bool:
     parts = [dtype.inner] if hasattr(dtype, "inner") else [field.dtype for field in getattr(dtype, "fields", ())]
     return test(dtype) or any(_polars_holds(part, test) for part in parts)

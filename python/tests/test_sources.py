@@ -90,3 +90,32 @@ def test_a_uuid_is_no_key_for_bytes_of_any_length(client: tamp.Client, table: st
     create(client, table, pa.array([str(user := uuid.UUID(int=1)).encode()]))
     with pytest.raises(tamp.BadDataError, match="give the bytes"):
         client.snapshot(table, key=user)
+
+
+def test_partitions_with_the_frames_labels_in_another_order_are_refused(client: tamp.Client, table: str) -> None:
+    client.create_table(table, pa.schema({"k": pa.int64()}), sort_by=["k"])
+    frame = pd.DataFrame({"k": [2, 1], "tenant": ["b", "a"], "site": "s"})
+    with pytest.raises(tamp.BadDataError, match="another order"):
+        client.append(table, frame.sort_values("k"), partition=frame["tenant"])
+    with client.snapshot(table) as read, pytest.raises(tamp.BadDataError, match="another order"):
+        client.replace(read, frame.sort_values("k"), partition="a", window=frame["k"])
+    client.append(table, frame.sort_values("k"), partition=frame["site"])
+    client.append(table, frame.set_axis([7, 8]), partition=frame["tenant"])
+
+
+def test_a_view_does_not_replace_one_whose_name_differs_in_case(client: tamp.Client, table: str) -> None:
+    create(client, table, pa.array([1]))
+    with client.snapshot(table) as snapshot, snapshot.duckdb() as db:
+        snapshot.duckdb(db)
+        with pytest.raises(tamp.Error, match="another name"):
+            tamp.union([snapshot], table=table.upper()).duckdb(db)
+
+
+def test_a_plain_value_is_refused_as_a_key(client: tamp.Client, table: str) -> None:
+    create(client, table, pa.array([1]))
+    path, bob = f"/v1/tables/{table}", "Ym9i"
+    request = {"id": client._nodes.call("GET", path)["table"]["id"], "request": 5, "keys": [{"max_key": bob}]}
+    with pytest.raises(tamp.RefusedError, match="is no key"):
+        client._nodes.call("POST", path + "/deletions", request)
+    with pytest.raises(tamp.RefusedError, match="is no key"):
+        client._nodes.stream("GET", f"{path}/files?min_key={bob}")
