@@ -25,6 +25,8 @@ type conversion struct {
 	pass  *pass
 	place Place
 	sorts bool
+	// hidesDigest is set if other rows of the table could have the same.
+	hidesDigest bool
 }
 
 // newConversion takes a file that has been admitted.
@@ -54,7 +56,7 @@ func (w *Writer) newConversion(ctx context.Context, file io.ReaderAt, size int64
 		return nil, err
 	}
 	p.progress, p.mends = task.Progress, true
-	return &conversion{j, in, p, w.Place, w.Sorts}, nil
+	return &conversion{j, in, p, w.Place, w.Sorts, w.widensUnsigned()}, nil
 }
 
 // A sink is given each output, which lasts until it returns.
@@ -110,7 +112,7 @@ func (c *conversion) write(j *job, p *pass, cell Cell, store sink) error {
 	}
 	defer release()
 	// A replay after the table has widened must not be taken for other rows.
-	keepsDigest := c.in.keepsDigest(p.schema)
+	keepsDigest := c.in.keepsDigest(p.schema) && !c.hidesDigest
 	return j.auditing(p.schema, func() error {
 		out := p.writeTo(c.task, merging.NewLedger(nil, nil, merging.ByColumn), func(written writtenFile) error {
 			defer written.free()

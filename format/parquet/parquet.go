@@ -182,6 +182,9 @@ func openNew(ctx context.Context, file io.ReaderAt, size int64) (*input, *column
 	if in.rows == 0 {
 		return nil, nil, ErrNoRows
 	}
+	if err := in.checkNotJoined(); err != nil {
+		return nil, nil, err
+	}
 	// Its readers would take it for damaged.
 	if _, err := openSealed(file, size); errors.Is(err, errSealBroken) {
 		return nil, nil, fmt.Errorf("%w; if its footer was edited after Tamp wrote it, write its rows to a new file", err)

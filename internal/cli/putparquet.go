@@ -121,7 +121,7 @@ func (c *putCmd) declare(ctx context.Context, conn *connection, w *parquet.Write
 }
 
 // willCommit foresees the verdicts that add no rows. A replay goes on to its commit, which compares it with the original.
-// A gap in the sequence and a window that has expired are errors.
+// A gap in the sequence, a cell that has changed since its guard and a window that has expired are errors.
 func (c *putCmd) willCommit(ctx context.Context, conn *connection) (bool, error) {
 	if c.Producer != "" {
 		last, err := conn.Sequence(ctx, c.Table, c.Producer)
@@ -133,10 +133,40 @@ func (c *putCmd) willCommit(ctx context.Context, conn *connection) (bool, error)
 			return false, fmt.Errorf("producer %q is at sequence %d, so %d is next, not %d", c.Producer, last, last+1, c.Sequence)
 		}
 	}
+	if err := c.checkUnchanged(ctx, conn); err != nil {
+		return false, err
+	}
 	table, err := conn.GetTable(ctx, c.Table)
 	kept, _ := table.GetJoining().HomeOf("", table.GetRetention().GetCutoff())
 	if window := *cmp.Or(c.Window, new(int64)); err == nil && table.Retention != nil && tiesOf(table.Spec).WindowBy == "" && window < kept {
 		return false, fmt.Errorf("window %d has expired: the table keeps windows from %d on", window, kept)
 	}
 	return err == nil, err
+}
+
+// checkUnchanged foresees the conflicts of a replacement.
+func (c *putCmd) checkUnchanged(ctx context.Context, conn *connection) error {
+	if c.Replace == "" {
+		return nil
+	}
+	g, err := readGuard(c.Replace)
+	if err != nil {
+		return err
+	}
+	conflict := func(reason string) error {
+		return &client.VerdictError{Kind: tampv1.VerdictKind_VERDICT_KIND_CONFLICT, Reason: reason + ": read the cells again"}
+	}
+	cells := cmp.Or(g.read.Cells, &tampv1.Cells{})
+	request := &tampv1.ListFilesRequest{Table: c.Table, Partition: cells.Partition, MinWindow: cells.MinWindow, MaxWindow: cells.MaxWindow, FiltersRows: true}
+	return conn.ListParts(ctx, request, func(part *tampv1.Listing) error {
+		if t := part.Table; t != nil && (t.Id != g.read.TableId || t.Incarnation != g.read.Incarnation) {
+			return conflict("the guard is of another table, or from before a restore")
+		}
+		for _, run := range part.Runs {
+			if g.read.Version != nil && run.Written > g.read.GetVersion() {
+				return conflict(fmt.Sprintf("window %d of partition %q was written to at version %d, after it was read", run.Window, run.Partition, run.Written))
+			}
+		}
+		return nil
+	})
 }

@@ -4,10 +4,10 @@
 
 **Cause.** Columns are declared before the commit, so that no reader meets a file that the table does not describe.
 
-**Fix.** Just before it declares, Python looks at the sequence, the retention, the downsampling and the cells to replace.
+**Fix.** Just before it declares, Python looks at the sequence, the retention, the downsampling, the cells to replace and their open deletions. `tamp put --replace` had the same fault, and now looks at its cells too.
 
-**Still open.** A refusal whose cause comes after that look, or is another, such as an open deletion, leaves the columns. Only a commit that carries its declaration would end that. It needs a new kind of result in the log, and was not tried.
+**Still open.** A refusal whose cause comes after that look, or is another, such as a deletion that has ended since the read, leaves the columns. Only a commit that carries its declaration would end that. It needs a new kind of result in the log, and was not tried.
 
 **Cost.** One or two reads, in a write that changes the schema.
 
-**Test.** `test_a_refused_write_leaves_the_schema`, and `test_known_bug_a_write_that_is_refused_at_the_last_moment_leaves_its_columns`.
+**Test.** `test_a_refused_write_leaves_the_schema`, `test_a_refused_replacement_leaves_the_schema`, and `test_known_bug_a_write_that_is_refused_at_the_last_moment_leaves_its_columns`.

@@ -56,6 +56,12 @@ def _check_unchanged(nodes: Nodes, table: Message, read: Message) -> None:
     if (read["table_id"], read["incarnation"]) != (table["id"], table["incarnation"]):
         raise ConflictError("nothing was changed: the cells were read from another table, or before a restore")
     path = table_path(table["spec"]["name"])
+    for deletion in nodes.call("GET", f"{path}/deletions")["deletions"] if int(table.get("open_deletions", 0)) else ():
+        if deletion["state"] == "DELETION_STATE_OPEN" and _overlap(deletion["cells"] or {}, read["cells"]):
+            raise ConflictError(
+                f"nothing was changed: deletion {deletion['number']} is taking rows out of these cells: "
+                "read them again once it is done"
+            )
     for line in nodes.stream("GET", f"{path}/files?{urlencode(read['cells'])}"):
         for run in line["result"]["runs"]:
             if int(run["written"]) > int(read["version"]):
@@ -63,3 +69,11 @@ def _check_unchanged(nodes: Nodes, table: Message, read: Message) -> None:
                     f"nothing was changed: window {run['window']} of partition {run['partition']!r} was written to at "
                     f"version {run['written']}, after it was read: read the cells again"
                 )
+
+
+def _overlap(*cells: Message) -> bool:
+    def given(bound: str) -> list[str]:
+        return [each[bound] for each in cells if each.get(bound) is not None]
+
+    in_order = all(int(first) <= int(last) for first in given("min_window") for last in given("max_window"))
+    return in_order and len(set(given("partition"))) <= 1

@@ -216,3 +216,12 @@ def test_known_bug_a_deleted_value_stays_among_ordered_categories(client: tamp.C
     with client.snapshot(table) as snapshot:
         users = pq.read_table(snapshot.files[0].path, filesystem=snapshot.filesystem)["user"]
     assert users.chunk(0).dictionary.to_pylist() == ["ann"]
+
+
+def test_a_put_refuses_files_that_are_joined_end_to_end(command: Command, table: str, tmp_path: Path) -> None:
+    create(command, table)
+    for k in range(2):
+        pq.write_table(pa.table({"k": [k], "v": ["PAR1PAR" + "12"[k]]}), tmp_path / str(k), compression="none")
+    (tmp_path / "both").write_bytes(2 * (tmp_path / "1").read_bytes())
+    assert "joined end to end" in command("put", table, str(tmp_path / "both"))
+    assert "Committed" in command("put", table, str(tmp_path / "0"))

@@ -159,6 +159,23 @@ def test_a_refused_write_leaves_the_schema(client: tamp.Client, table: str, comm
     assert read(client, table).schema == KEYS
 
 
+def test_a_refused_replacement_leaves_the_schema(
+    client: tamp.Client, table: str, command: Command, tmp_path: Path
+) -> None:
+    wider, guard = pa.table(of([1, 2])), str(tmp_path / "guard")
+    client.create_table(table, KEYS, sort_by=["k"])
+    command("scan", table, "--guard", guard)
+    client.append(table, wider.select(["k"]))
+    pq.write_table(wider, tmp_path / "rows")
+    assert "after it was read" in command("put", table, str(tmp_path / "rows"), "--replace", guard)
+    assert read(client, table).schema == KEYS
+    command("pause", table)
+    client.delete_rows(table, tamp.column("k") == 1)
+    with client.snapshot(table) as snapshot, pytest.raises(tamp.ConflictError, match="deletion 1"):
+        client.replace(snapshot, wider)
+    assert read(client, table).schema == KEYS
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a declaration and its commit are two steps")
 def test_known_bug_a_write_that_is_refused_at_the_last_moment_leaves_its_columns(
     client: tamp.Client, table: str, monkeypatch: pytest.MonkeyPatch
@@ -234,3 +251,24 @@ def test_known_bug_pyarrows_union_forgets_a_long_where_if_it_filters_the_same_co
     client.append(table, of([98, 99]))
     with client.snapshot(table, where=f"v IN {tuple(range(0, 100, 2))}") as snapshot:
         assert ds.UnionDataset(snapshot.schema, [snapshot.dataset()]).count_rows(filter=ds.field("v") > 90) == 1
+
+
+def replay_as_minus_one(command: Command, table: str, folder: Path, *, is_widened: bool) -> str:
+    def put_at(sequence: int, values: pa.Array) -> str:
+        pq.write_table(pa.table(of(values)), folder / "rows")
+        return command("put", table, str(folder / "rows"), "--producer=p", f"--sequence={sequence}")
+
+    command("table", "create", table, "--format=parquet", "--append-only", '--format-options={"sort_by":["k"]}')
+    put_at(1, pa.array([0, 2**32 - 1], pa.uint32()))
+    if is_widened:
+        put_at(2, pa.array([0, 0]))
+    return put_at(1, pa.array([0, -1]))
+
+
+def test_a_negative_number_is_no_replay_of_an_unsigned_one(table: str, command: Command, tmp_path: Path) -> None:
+    assert "cannot tell" in replay_as_minus_one(command, table, tmp_path, is_widened=False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stored digests have a number's bits, and not its type")
+def test_known_bug_minus_one_passes_for_an_unsigned_number(table: str, command: Command, tmp_path: Path) -> None:
+    assert replay_as_minus_one(command, table, tmp_path, is_widened=True).startswith("failed")
