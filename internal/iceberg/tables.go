@@ -83,7 +83,7 @@ func (t *table) editionFor(ctx context.Context, c *caller, found *tampv1.Table, 
 		if err != nil {
 			return nil, err
 		}
-		t.edition = &manifests.Edition{Edition: granted, Asked: sent}
+		t.edition = &manifests.Edition{Edition: granted, Table: t.name, Asked: sent}
 	}
 	return t.edition, nil
 }

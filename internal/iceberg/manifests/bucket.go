@@ -10,12 +10,14 @@ import (
 
 	"github.com/quarrystone/tamp/internal/iceberg/avro"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
 )
 
 // A Store has the methods of s3store.Store that are needed. It cannot delete.
 type Store interface {
 	Addressing() (region string, pathStyle bool)
 	Stat(ctx context.Context, path string) (int64, error)
+	List(ctx context.Context, prefix, after string) ([]s3store.Entry, error)
 	Get(ctx context.Context, path string, offset, length int64) (io.ReadCloser, error)
 	Put(ctx context.Context, path string, body io.ReadSeeker, size int64) error
 }

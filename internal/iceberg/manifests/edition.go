@@ -25,6 +25,7 @@ func IsTag(snapshot int64) bool { return snapshot&tagBit != 0 }
 // An Edition is one that this process was granted, and so the only one to write in.
 type Edition struct {
 	*tampv1.Edition
+	Table string
 	// Asked is when the request for it was sent.
 	Asked              time.Time
 	snapshots, objects atomic.Int64
@@ -58,7 +59,7 @@ func (e *Edition) sharedUntil() time.Time { return e.Asked.Add(e.use() - rand.N(
 
 func listName(snapshot int64) string { return fmt.Sprintf("snap-%d.avro", snapshot) }
 
-func listPath(root string, table *tampv1.Table, snapshot int64) string {
-	name := rules.EditionName{Incarnation: table.GetIncarnation(), Number: uint64(snapshot) >> countBits, Table: wire.TableID(table.GetId())}
+func listPath(root string, incarnation uint32, table *tampv1.Table, snapshot int64) string {
+	name := rules.EditionName{Incarnation: incarnation, Number: uint64(snapshot) >> countBits, Table: wire.TableID(table.GetId())}
 	return name.Folder(root) + listName(snapshot)
 }

@@ -18,6 +18,7 @@ const (
 	notesKey = "tamp.notes"
 	sumKey   = "tamp.crc32"
 	shapeKey = "tamp.shape"
+	tableKey = "tamp.table"
 )
 
 func seal(c *avro.Container, notes []byte) []byte {
@@ -56,7 +57,7 @@ type entry struct {
 // A recorder makes entries.
 type recorder struct {
 	*metadata.Shape
-	bucket             string
+	bucket, table      string
 	snapshot, sequence int64
 	bounds             []metadata.Bounds
 	// Records are cut from one block of memory.
@@ -201,7 +202,7 @@ func (r *recorder) listRecord(m *manifest) avro.Encoder {
 
 func (r *recorder) encodeList(manifests []*manifest) []byte {
 	c := &avro.Container{Count: int64(len(manifests)), Header: map[string]string{
-		avro.SchemaKey: listSchema, shapeKey: r.Key, "snapshot-id": strconv.FormatInt(r.snapshot, 10), "sequence-number": strconv.FormatInt(r.sequence, 10),
+		avro.SchemaKey: listSchema, shapeKey: r.Key, tableKey: r.table, "snapshot-id": strconv.FormatInt(r.snapshot, 10), "sequence-number": strconv.FormatInt(r.sequence, 10),
 	}}
 	var notes avro.Encoder
 	for _, m := range manifests {
@@ -216,14 +217,14 @@ type listed struct {
 	size            int64
 }
 
-func decodeList(file []byte) (manifests []listed, shape string, _ error) {
+func decodeList(file []byte) (manifests []listed, header map[string]string, _ error) {
 	c, packed, err := unseal(file)
 	if err != nil {
-		return nil, "", err
+		return nil, nil, err
 	}
 	for notes, records := (avro.Decoder{Rest: packed}), (avro.Decoder{Rest: c.Records}); len(notes.Rest) > 0; {
 		record := avro.Decoder{Rest: records.Fixed(notes.Long())}
 		manifests = append(manifests, listed{address: record.Bytes(), size: record.Long(), extent: notes.Bytes()})
 	}
-	return manifests, c.Header[shapeKey], nil
+	return manifests, c.Header, nil
 }

@@ -83,7 +83,7 @@ func (m *model) must(err error) {
 func (m *model) pass(d time.Duration) {
 	m.now = m.now.Add(d)
 	name := rules.EditionName{Number: uint64(m.now.Unix()), Table: 1}
-	m.edition = &Edition{Edition: &tampv1.Edition{Number: name.Number, Folder: name.Folder("root"), UseMs: uint64(use.Milliseconds())}, Asked: m.now}
+	m.edition = &Edition{Edition: &tampv1.Edition{Number: name.Number, Folder: name.Folder("root"), UseMs: uint64(use.Milliseconds())}, Table: "t", Asked: m.now}
 	m.must(m.store.WalkAfter(m.Context(), "", "", func(object s3store.Entry) {
 		if old, _ := rules.ParseEditionPath("root", object.Path); m.now.Sub(time.Unix(int64(old.Number), 0)) > 2*use {
 			m.store.SetObject(object.Path, nil)
@@ -232,6 +232,23 @@ func TestADamagedManifestIsNotCopied(t *testing.T) {
 		if err := m.follow(); !errors.Is(err, ErrLost) {
 			m.must(err)
 			m.want(m.snapshot.ID, m.runs[1:], "", nil)
+		}
+	}
+}
+
+func TestAPlanFindsOnlyItsOwnTablesSnapshotOfAnEarlierIncarnation(t *testing.T) {
+	m := newModel(t, 0)
+	m.add(1, 1)
+	m.must(m.follow())
+	for name, want := range map[string]error{"t": nil, "other": ErrLost} {
+		files, table := 0, &tampv1.Table{Id: 1, Incarnation: 7, Spec: &tampv1.TableSpec{Name: name}}
+		scan := Scan{Root: "root", Table: table, Shape: m.shape, Snapshot: m.snapshot.ID}
+		count := func(File) error { files++; return nil }
+		if err := m.bucket.Plan(t.Context(), scan, count); !errors.Is(err, want) || (files == 1) != (want == nil) {
+			t.Errorf("%s: %d files, and %v", name, files, err)
+		}
+		if scan.Snapshot++; !errors.Is(m.bucket.Plan(t.Context(), scan, count), ErrLost) {
+			t.Errorf("%s has a snapshot that was never made", name)
 		}
 	}
 }

@@ -1,8 +1,11 @@
 package manifests
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"strings"
 	"sync"
 
@@ -10,6 +13,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/columns"
 	"github.com/quarrystone/tamp/internal/core/predicate"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/iceberg/metadata"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -31,16 +35,45 @@ type Scan struct {
 	Filter *tampv1.Predicate
 }
 
+// readEarlierList looks for a scan's snapshot in each incarnation that has editions.
+func (b Bucket) readEarlierList(ctx context.Context, scan Scan) ([]byte, error) {
+	for after := ""; ; {
+		page, err := b.List(ctx, scan.Root+"/"+rules.EditionsFolder+"/", after)
+		if err != nil || len(page) == 0 {
+			return nil, cmp.Or(err, fs.ErrNotExist)
+		}
+		for _, object := range page {
+			edition, inEdition := rules.ParseEditionPath(scan.Root, object.Path)
+			if !inEdition || object.Path < after {
+				after = max(after, object.Path)
+				continue
+			}
+			if file, err := b.Read(ctx, listPath(scan.Root, edition.Incarnation, scan.Table, scan.Snapshot), 0); !errors.Is(err, fs.ErrNotExist) {
+				return file, err
+			}
+			after = rules.EditionsPrefix(scan.Root, edition.Incarnation) + "z"
+		}
+	}
+}
+
 // Plan visits the files that may have the scan's rows, one at a time. It fails with ErrLost if there is no such snapshot.
 func (b Bucket) Plan(ctx context.Context, scan Scan, visit func(File) error) error {
-	file, err := b.Read(ctx, listPath(scan.Root, scan.Table, scan.Snapshot), 0)
+	file, err := b.Read(ctx, listPath(scan.Root, scan.Table.GetIncarnation(), scan.Table, scan.Snapshot), 0)
+	isEarlier := errors.Is(err, fs.ErrNotExist)
+	if isEarlier {
+		scan.Filter = nil // The table may have had other columns then.
+		file, err = b.readEarlierList(ctx, scan)
+	}
 	if err != nil {
 		return noteLoss(err)
 	}
-	manifests, shape, err := decodeList(file)
-	if err != nil {
+	manifests, header, err := decodeList(file)
+	switch {
+	case err != nil:
 		return noteLoss(err)
-	} else if shape != scan.Shape.Key && len(manifests) > 0 {
+	case isEarlier && header[tableKey] != scan.Table.GetSpec().GetName():
+		return fmt.Errorf("%w: the cluster has been recovered since", ErrLost)
+	case header[shapeKey] != scan.Shape.Key && len(manifests) > 0:
 		return fmt.Errorf("%w: the table's partitions have changed since", ErrLost)
 	}
 	fileMayMatch, err := matcher(scan.Shape.Schema, scan.Filter)

@@ -82,7 +82,7 @@ type Builder struct {
 func NewBuilder(ctx context.Context, bucket Bucket, edition *Edition, shape *metadata.Shape, version uint64) (*Builder, error) {
 	id, err := edition.nextSnapshot()
 	b := &Builder{
-		recorder: recorder{Shape: shape, bucket: bucket.Address(""), snapshot: id, sequence: int64(version) + 1},
+		recorder: recorder{Shape: shape, bucket: bucket.Address(""), table: edition.Table, snapshot: id, sequence: int64(version) + 1},
 		bucket:   bucket, edition: edition, compare: shape.ComparePartitions(), sorting: &errgroup.Group{},
 	}
 	for spec := range metadata.Specs {
