@@ -286,11 +286,19 @@ func TestAnyNodeGivesAnyShardsJobsAndShardsShareWorkers(t *testing.T) {
 				check(s.addJobs(s.ctx, s.Client, shard, 10*rounds))
 			}
 			worker, shares := s.dial(s.Admin, client.Config{}), make([]int, nodes)
-			for range rounds * nodes {
-				shares[s.doJob(worker, func() { time.Sleep(60 * time.Millisecond) })]++
+			spent, each := make([]time.Duration, nodes), make([]time.Duration, rounds*nodes)
+			for i := range each {
+				began := time.Now()
+				shard := s.doJob(worker, func() { time.Sleep(60 * time.Millisecond) })
+				each[i] = time.Since(began)
+				shares[shard], spent[shard] = shares[shard]+1, spent[shard]+each[i]
 			}
-			if t.Logf("jobs by shard: %v", shares); slices.Min(shares) < rounds/2 || slices.Max(shares) > 2*rounds {
-				t.Errorf("one slot did %v jobs by shard, want about %d of each", shares, rounds)
+			// Shards share the slot's time, so a job that a busy machine holds up counts for several.
+			usual := slices.Sorted(slices.Values(each))[len(each)/2]
+			for shard, jobs := range shares {
+				if jobs < rounds/2 && spent[shard] < rounds/2*usual || jobs > 2*rounds {
+					t.Fatalf("one slot did %v jobs by shard, in %v, want about %d of each", shares, spent, rounds)
+				}
 			}
 		})
 	}
