@@ -97,10 +97,20 @@ func remove[Request any](ctx context.Context, c *Client, method unaryMethod[Requ
 
 // ListTables returns the tables whose names start with prefix, by name.
 func (c *Client) ListTables(ctx context.Context, prefix string) ([]*tampv1.Table, error) {
+	return c.listTables(ctx, &tampv1.ListTablesRequest{Prefix: prefix})
+}
+
+// ListHandedOver returns the tables whose files an importer may delete, with the dropped ones that a backup may have.
+func (c *Client) ListHandedOver(ctx context.Context) ([]*tampv1.Table, error) {
+	tables, err := c.listTables(ctx, &tampv1.ListTablesRequest{DroppedAfterExport: true})
+	return slices.DeleteFunc(tables, func(t *tampv1.Table) bool { return !t.HandedOver() }), err
+}
+
+func (c *Client) listTables(ctx context.Context, req *tampv1.ListTablesRequest) ([]*tampv1.Table, error) {
 	var tables []*tampv1.Table
 	err := c.retry(ctx, func(ctx context.Context, n *node, heard func()) error {
 		tables = nil
-		return receiveAll(ctx, n.ListTables, &tampv1.ListTablesRequest{Prefix: prefix}, heard, func(part *tampv1.ListTablesResponse) error {
+		return receiveAll(ctx, n.ListTables, req, heard, func(part *tampv1.ListTablesResponse) error {
 			tables = append(tables, part.GetTables()...)
 			return nil
 		})

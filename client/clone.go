@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -91,13 +90,20 @@ func (o *CloneOptions) refuseHandedOver(ctx context.Context) error {
 	if o.AllowMissing {
 		return nil
 	}
-	tables, err := o.Parent.ListTables(ctx, "")
+	tables, err := o.Parent.ListHandedOver(ctx)
 	if err != nil {
 		return fmt.Errorf("the parent: %w", err)
 	}
-	if i := slices.IndexFunc(tables, (*tampv1.Table).HandedOver); i >= 0 {
+	for _, t := range tables {
+		advice := `If none has it, end that with "tamp resume --deleting --exported"`
+		if t.GetDroppedAfterExport() {
+			if o.Backup == "" {
+				continue
+			}
+			advice = "It has since been dropped, so name no backup, and the parent makes one without it"
+		}
 		return conflict("the parent has exported table %q, so an importer may delete its files under the clone. "+
-			`If none has it, end that with "tamp resume --deleting --exported". If the clone can do without the exported tables, add --allow-missing`, tables[i].GetSpec().GetName())
+			"%s. If the clone can do without the exported tables, add --allow-missing", t.GetSpec().GetName(), advice)
 	}
 	return nil
 }

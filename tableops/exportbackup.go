@@ -68,7 +68,7 @@ func (o ExportOptions) exportHeldBackup(ctx context.Context, conn *connection, t
 		}
 	}
 	return o.exportBackup(ctx, vault, in, to, askDeletions(conn, tables...), func(lent tableIDs) error {
-		if err := lent.refuseHandedOver(conn.FindTables(ctx, nil)); err != nil {
+		if err := lent.refuseHandedOver(conn.handedOver(ctx)); err != nil {
 			return err
 		}
 		keeping, cancel := conn.Bound(ctx)
@@ -77,8 +77,14 @@ func (o ExportOptions) exportHeldBackup(ctx context.Context, conn *connection, t
 			return err
 		}
 		// A table's export that this misses will see the backup's mark, and only lend its files.
-		return lent.refuseHandedOver(conn.FindTables(ctx, nil))
+		return lent.refuseHandedOver(conn.handedOver(ctx))
 	})
+}
+
+func (c *connection) handedOver(ctx context.Context) ([]*tampv1.Table, error) {
+	ctx, cancel := c.Bound(ctx)
+	defer cancel()
+	return c.ListHandedOver(ctx)
 }
 
 type tableIDs map[uint64]bool

@@ -441,6 +441,9 @@ type TableHeader struct {
 	Borrowed    bool   `protobuf:"varint,34,opt,name=borrowed,proto3" json:"borrowed,omitempty"`
 	// From level 4: its first import came after its shard had left the levels that knew nothing of borrowing.
 	BorrowingKnown bool `protobuf:"varint,45,opt,name=borrowing_known,json=borrowingKnown,proto3" json:"borrowing_known,omitempty"`
+	// From level 4.
+	ChangedElsewhere bool `protobuf:"varint,460,opt,name=changed_elsewhere,json=changedElsewhere,proto3" json:"changed_elsewhere,omitempty"`
+	WasHandedOver    bool `protobuf:"varint,461,opt,name=was_handed_over,json=wasHandedOver,proto3" json:"was_handed_over,omitempty"`
 	// How many KeptRuns end the table: first those that linger, and then the others.
 	Kept         uint64 `protobuf:"varint,50,opt,name=kept,proto3" json:"kept,omitempty"`
 	KeptRecently uint64 `protobuf:"varint,52,opt,name=kept_recently,json=keptRecently,proto3" json:"kept_recently,omitempty"`
@@ -650,6 +653,20 @@ func (x *TableHeader) GetBorrowed() bool {
 func (x *TableHeader) GetBorrowingKnown() bool {
 	if x != nil {
 		return x.BorrowingKnown
+	}
+	return false
+}
+
+func (x *TableHeader) GetChangedElsewhere() bool {
+	if x != nil {
+		return x.ChangedElsewhere
+	}
+	return false
+}
+
+func (x *TableHeader) GetWasHandedOver() bool {
+	if x != nil {
+		return x.WasHandedOver
 	}
 	return false
 }
@@ -1186,7 +1203,7 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\rretired_files\x18\x02 \x01(\x04R\fretiredFiles\x12%\n" +
 	"\x0eexpired_leases\x18\x03 \x01(\x04R\rexpiredLeases\x12%\n" +
 	"\x0eingested_bytes\x18\x04 \x01(\x04R\ringestedBytes\x12!\n" +
-	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\xc2\f\n" +
+	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\x99\r\n" +
 	"\vTableHeader\x12&\n" +
 	"\x0eingested_bytes\x18\x96\x01 \x01(\x04R\ringestedBytes\x12\x1e\n" +
 	"\n" +
@@ -1211,7 +1228,9 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\fimport_began\x18# \x01(\x04R\vimportBegan\x12\x1a\n" +
 	"\breleased\x18  \x01(\x04R\breleased\x12\x1a\n" +
 	"\bborrowed\x18\" \x01(\bR\bborrowed\x12'\n" +
-	"\x0fborrowing_known\x18- \x01(\bR\x0eborrowingKnown\x12\x12\n" +
+	"\x0fborrowing_known\x18- \x01(\bR\x0eborrowingKnown\x12,\n" +
+	"\x11changed_elsewhere\x18\xcc\x03 \x01(\bR\x10changedElsewhere\x12'\n" +
+	"\x0fwas_handed_over\x18\xcd\x03 \x01(\bR\rwasHandedOver\x12\x12\n" +
 	"\x04kept\x182 \x01(\x04R\x04kept\x12#\n" +
 	"\rkept_recently\x184 \x01(\x04R\fkeptRecently\x12#\n" +
 	"\rstored_queues\x185 \x01(\fR\fstoredQueues\x120\n" +

@@ -436,6 +436,30 @@ func (m *TableHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WasHandedOver {
+		i--
+		if m.WasHandedOver {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.ChangedElsewhere {
+		i--
+		if m.ChangedElsewhere {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.DownsamplingLeft != nil {
 		if vtmsg, ok := interface{}(m.DownsamplingLeft).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -1521,6 +1545,12 @@ func (m *TableHeader) SizeVT() (n int) {
 			l = proto.Size(m.DownsamplingLeft)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ChangedElsewhere {
+		n += 3
+	}
+	if m.WasHandedOver {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3799,6 +3829,46 @@ func (m *TableHeader) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 460:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangedElsewhere", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ChangedElsewhere = bool(v != 0)
+		case 461:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasHandedOver", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasHandedOver = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -121,6 +121,7 @@ func (c *Catalog) alterTable(cmd *wire.Command, req *tampv1.AlterTableRequest) *
 	if t.deletingPaused && !deletingPaused {
 		c.suspects.Insert(t.table)
 	}
+	t.wasHandedOver = t.wasHandedOver || t.exported && !exported && !t.borrowed && c.Level() >= wire.Level4
 	t.mergingPaused, t.deletingPaused, t.exported = mergingPaused, deletingPaused, exported
 	if req.Exported != nil && !exported {
 		c.endOldExport(t)

@@ -60,12 +60,13 @@ func (c *Catalog) cloneTable(old *Table) (err error) {
 	c.indexDownsampling(t)
 	c.setJoining(t, withJoiningPaused(old.joining))
 	c.raiseSequences(t, slices.Collect(image.Producers))
+	changed := old.changedElsewhere
 	image.List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
 		e := c.entryOf(t, run)
 		for _, f := range run.GetFiles() {
 			c.ledger.set(f.GetPath(), e)
 		}
-		t.importedRuns, t.borrowed = t.importedRuns+1, true
+		t.importedRuns, t.borrowed, changed = t.importedRuns+1, true, changed || madeByTamp(run)
 		if old.deletions.GetLast() > 0 {
 			t.lastPosition = Position(run.GetPosition()) - 1 // It must stay on its side of each fence.
 		}
@@ -76,6 +77,7 @@ func (c *Catalog) cloneTable(old *Table) (err error) {
 		return err == nil
 	})
 	t.runs.FlushAll()
+	t.changedElsewhere = c.Level() >= wire.Level4 && changed
 	c.cloneDeletions(t, old)
 	t.mergingPaused, t.importing, t.importName = old.mergingPaused, old.importing, old.importName
 	c.setRetention(t, old.retention)

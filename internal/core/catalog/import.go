@@ -34,6 +34,10 @@ type imports struct {
 	borrowed bool
 	// Only in a shard that began before level 3, where an import said nothing of borrowing: all of the table's are later.
 	borrowingKnown bool
+	// Another cluster has written or merged some of its rows, so the ledger may lack paths whose rows it has had.
+	changedElsewhere bool
+	// An export that let an importer delete its files has ended.
+	wasHandedOver bool
 	// Garbage records that were collected, cut down to their imported objects.
 	unneeded garbage.Log
 }
@@ -106,6 +110,10 @@ func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
 		if !outcome.Present[i] && t.exported {
 			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "table %q was exported, so it takes no more rows: import into a new table", req.GetTable())
 		}
+		if !outcome.Present[i] && t.changedElsewhere && !t.importing && !madeByTamp(run) {
+			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
+				"table %q was written to or merged in another cluster, so it may have the rows of %q already: import into a new table", req.GetTable(), run.GetFiles()[0].GetPath())
+		}
 		if !outcome.Present[i] && !t.takesImports() {
 			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
 				"table %q has been written to, and imported rows would hide those writes: import into a new table", req.GetTable())
@@ -129,6 +137,13 @@ func (c *Catalog) refuseOutdated(req *tampv1.ImportRequest) *wire.Outcome {
 	}
 	return nil
 }
+
+func madeByTamp(run *tampv1.Run) bool {
+	return slices.ContainsFunc(run.GetFiles(), func(f *tampv1.File) bool { return rules.NamedByTamp(f.GetPath()) })
+}
+
+// DroppedAfterExport is as in a tampv1.Table.
+func (t *tableState) DroppedAfterExport() bool { return t.dropped && t.wasHandedOver }
 
 // takesImports reports whether the table has never been written to.
 func (t *tableState) takesImports() bool { return t.lastPosition == Position(t.importedRuns) }
@@ -258,6 +273,7 @@ func (c *Catalog) importRuns(req *tampv1.ImportRequest) *wire.Outcome {
 		t.borrowingKnown = true
 	}
 	t.importedRuns += uint64(len(fresh))
+	t.changedElsewhere = t.changedElsewhere || c.Level() >= wire.Level4 && slices.ContainsFunc(fresh, madeByTamp)
 	nowLent := req.GetBorrowed() && t.importedRuns > 0 && c.Level() >= wire.Level4
 	t.borrowed = t.borrowed || nowLent || len(fresh) > 0 && (c.isClone() || rules.Borrows(req))
 	c.addRuns(t, rules.PackImported(fresh...), imported)

@@ -23,7 +23,6 @@ func (c *Catalog) closeIngests(t *Table) {
 	}
 }
 
-
 // commitIngest returns nil if it added the result's runs, and otherwise the answer. Only a salvaged copy has an original.
 func (c *Catalog) commitIngest(l *lease, req *wire.Result, from Origin, original *wire.Ingest) *wire.Outcome {
 	t := l.table

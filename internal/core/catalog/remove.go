@@ -195,10 +195,10 @@ func hasVersionColumn(spec *tampv1.TableSpec) bool {
 }
 
 // survey finds a file's inputs, and the files whose rows it may hide. With a version column, later runs too may hold older values.
-// The inputs of earlier merges count too, except in a log of level 3.
+// The inputs of earlier merges, and unneeded ones, count too, except in a log of level 3.
 func (t *tableState) survey(run *Run, f *File, earlierToo bool) *wire.FoundInputs {
 	cell, token := run.Detached(), f.Origin
-	found := t.inputsOf(func(by Successor) bool { return by.From == token || earlierToo && t.mayInherit(cell, token, by) })
+	found := t.inputsOf(earlierToo, func(by Successor) bool { return by.From == token || earlierToo && t.mayInherit(cell, token, by) })
 	if !t.NewestWins() {
 		return found
 	}
@@ -249,7 +249,7 @@ func (t *tableState) mayInherit(cell Cell, token Origin, by Successor) bool {
 }
 
 // inputsOf returns the files that some successors replaced, and that are still in the store.
-func (t *tableState) inputsOf(counts func(Successor) bool) *wire.FoundInputs {
+func (t *tableState) inputsOf(unneededToo bool, counts func(Successor) bool) *wire.FoundInputs {
 	found := &wire.FoundInputs{}
 	add := func(by Successor, files iter.Seq2[Origin, string]) {
 		if by.Exists() && counts(by) {
@@ -262,6 +262,11 @@ func (t *tableState) inputsOf(counts func(Successor) bool) *wire.FoundInputs {
 	}
 	for record := range t.garbage.All {
 		add(record.By, record.Files)
+	}
+	if unneededToo {
+		for record := range t.unneeded.All {
+			add(record.By, record.Files)
+		}
 	}
 	for k := range t.kept.all {
 		by, _ := k.parse()

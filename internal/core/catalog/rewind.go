@@ -113,6 +113,7 @@ func (c *Catalog) revive(old *Table, forgotImports bool) {
 		return true
 	})
 	t.deletingPaused, t.exported, t.borrowed = now.deletingPaused, now.exported, now.borrowed || old.borrowed
+	t.wasHandedOver = now.wasHandedOver || old.wasHandedOver
 	// Readers may have cached something by either.
 	t.version, t.revision = max(now.version, old.version)+1, max(now.revision, old.revision)+1
 	c.reviveKeepers(t, now.deletions.GetEnded(), len(successors) > 0)

@@ -183,6 +183,7 @@ func (t *tableState) header() *wire.TableHeader {
 		Dropped: t.dropped, MergingPaused: t.mergingPaused, DeletingPaused: t.deletingPaused, Exported: t.exported, Revision: t.revision,
 		Deletions: t.deletions, DeletedRows: t.deletedRows,
 		Collected: t.garbage.Collected(), Held: t.garbage.SavedHeld(), Condemned: t.condemned,
+		ChangedElsewhere: t.changedElsewhere, WasHandedOver: t.wasHandedOver,
 		ImportedRuns: t.importedRuns, Importing: t.importing, ImportName: t.importName, Borrowed: t.borrowed, BorrowingKnown: t.borrowingKnown, Released: t.unneeded.Collected(),
 		Kept: t.kept.lingering.Len(), KeptRecently: t.kept.recent.Len(),
 		Retention: t.retention, Joining: t.joining, DownsamplingLeft: t.unfolded, Forced: t.forced, RecentAlters: t.recentAlters,

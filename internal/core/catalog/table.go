@@ -221,7 +221,7 @@ func (t *tableState) storedInfo() *tampv1.Table {
 		GarbageFiles: t.garbage.Totals().Files, HeldFiles: t.garbage.Totals().HeldFiles,
 		HeldByBackupUnixMs: t.newestKeepingBackup(),
 		Importing:          t.importing, ImportName: t.importName, Borrowed: t.borrowed, UnneededFiles: t.unneeded.Totals().Files,
-		MergingPaused: t.mergingPaused, DeletingPaused: t.deletingPaused, Exported: t.exported, Revision: t.revision, Retention: t.retention,
+		MergingPaused: t.mergingPaused, DeletingPaused: t.deletingPaused, Exported: t.exported, DroppedAfterExport: t.DroppedAfterExport(), Revision: t.revision, Retention: t.retention,
 		Joining: t.joining, DownsamplingLeft: t.unfolded, UnretainedWindowSeconds: t.unretainedWindowSeconds,
 	}
 }

@@ -30,3 +30,34 @@ func TestFilesThatWereHandedOverArePromisedToNobodyElse(t *testing.T) {
 	r.takeDisks()
 	r.wantFailure(why, r.store.alone("export", "--backup", backup, "--accept-data-loss")...)
 }
+
+func TestABackupLendsNoTableThatWasHandedOverAndThenDropped(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 2})
+	tables := r.createTables(2)
+	for _, table := range tables {
+		r.write(table, 1, 1)
+	}
+	backup, clone := r.tamp("backup", "create"), r.spare()
+	r.export(tables[0])
+	r.tamp("resume", tables[0], "--deleting", "--exported")
+	r.tamp("table", "drop", tables[0], "--yes")
+	const why = "an importer may delete its files"
+	r.wantFailure(why, "export", "--backup", backup)
+	r.wantFailure(why, cloneOnto(clone, "--backup", backup)...)
+	r.tamp("export", "--backup", backup, tables[1])
+	r.tamp(cloneOnto(clone)...)
+}
+
+func TestARemovalAsksAboutImportedOriginalsThatAreUnneeded(t *testing.T) {
+	r := start(t, oneNode)
+	r.write(r.createTable("t"), 1, 2)
+	source := r.importer("source", r.handOver())
+	source.write(source.createTable("u"), 1, 2)
+	source.tamp("pause", "u", "--merging", "--deleting")
+	_, err := r.run(source.tamp("export", "u")+"\n", "import", "-")
+	must(t, err)
+	r.tamp("resume", "u")
+	r.merge("u")
+	r.await("the originals to be unneeded", func() bool { return strings.Contains(r.tamp("unneeded"), "source/") })
+	r.wantFailure("last copy of its rows", "table", "remove-file", "u", r.liveFiles("u")[0], "--yes")
+}

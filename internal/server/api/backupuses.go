@@ -48,7 +48,7 @@ func (s *Service) refuseHandedOver(ctx context.Context, req *tampv1.KeepBackupRe
 		return nil
 	}
 	var exported *tampv1.Table
-	err := s.listTables(ctx, &tampv1.ListTablesRequest{}, func(part *tampv1.ListTablesResponse) error {
+	err := s.listTables(ctx, &tampv1.ListTablesRequest{DroppedAfterExport: true}, func(part *tampv1.ListTablesResponse) error {
 		if i := slices.IndexFunc(part.Tables, (*tampv1.Table).HandedOver); i >= 0 {
 			exported = part.Tables[i]
 		}

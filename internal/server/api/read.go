@@ -77,12 +77,12 @@ func (s *Service) listTables(ctx context.Context, req *tampv1.ListTablesRequest,
 			if req.Search != "" {
 				return s.searchTables(ctx, shard, req, send)
 			}
-			return s.sendTables(ctx, shard, req.Prefix, send)
+			return s.sendTables(ctx, shard, req, send)
 		},
 	}.ofAllShards(ctx, s)
 }
 
-func (s *Service) sendTables(ctx context.Context, shard uint32, prefix string, send func(*tampv1.ListTablesResponse) error) error {
+func (s *Service) sendTables(ctx context.Context, shard uint32, req *tampv1.ListTablesRequest, send func(*tampv1.ListTablesResponse) error) error {
 	var after uint64
 	// Each visit is a read of its own. The seat may leave and come back between two, and its new replica starts empty.
 	for more := true; more; {
@@ -97,7 +97,7 @@ func (s *Service) sendTables(ctx context.Context, shard uint32, prefix string, s
 					break
 				}
 				seen, after = seen+1, uint64(t.ID())
-				if !t.Dropped() && strings.HasPrefix(t.Spec().Name, prefix) {
+				if (!t.Dropped() || req.DroppedAfterExport && t.DroppedAfterExport()) && strings.HasPrefix(t.Spec().Name, req.Prefix) {
 					part.Tables = append(part.Tables, described.Add(t, t.Info()))
 					size += t.Spec().SizeVT()
 				}

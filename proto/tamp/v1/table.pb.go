@@ -411,6 +411,8 @@ type Table struct {
 	DownsamplingLeft *DownsamplingLeft `protobuf:"bytes,400,opt,name=downsampling_left,json=downsamplingLeft,proto3" json:"downsampling_left,omitempty"`
 	// A manifest names its files, so its deleting stays paused, and it takes no more writes.
 	Exported bool `protobuf:"varint,16,opt,name=exported,proto3" json:"exported,omitempty"`
+	// It was dropped after an export had ended, so a cluster that imported it may delete its files.
+	DroppedAfterExport bool `protobuf:"varint,460,opt,name=dropped_after_export,json=droppedAfterExport,proto3" json:"dropped_after_export,omitempty"`
 	// Ids may be given again after a restore or an override, which changes this.
 	Incarnation uint32 `protobuf:"fixed32,60,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Runs whose window cannot be a time in Unix seconds. Retention is refused while there are any.
@@ -631,6 +633,13 @@ func (x *Table) GetDownsamplingLeft() *DownsamplingLeft {
 func (x *Table) GetExported() bool {
 	if x != nil {
 		return x.Exported
+	}
+	return false
+}
+
+func (x *Table) GetDroppedAfterExport() bool {
+	if x != nil {
+		return x.DroppedAfterExport
 	}
 	return false
 }
@@ -1439,7 +1448,7 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\x06schema\x18\x06 \x01(\tR\x06schema\x12\x1c\n" +
 	"\trestoring\x18x \x01(\tR\trestoring\x12+\n" +
 	"\aiceberg\x18\xc2\x03 \x01(\v2\x10.tamp.v1.IcebergR\aiceberg\x12:\n" +
-	"\fdownsampling\x18\x90\x03 \x01(\v2\x15.tamp.v1.DownsamplingR\fdownsampling\"\xbb\n" +
+	"\fdownsampling\x18\x90\x03 \x01(\v2\x15.tamp.v1.DownsamplingR\fdownsampling\"\xee\n" +
 	"\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
@@ -1468,7 +1477,8 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\x19unretained_window_seconds\x18\x19 \x01(\x04R\x17unretainedWindowSeconds\x12+\n" +
 	"\ajoining\x18\xac\x02 \x01(\v2\x10.tamp.v1.JoiningR\ajoining\x12G\n" +
 	"\x11downsampling_left\x18\x90\x03 \x01(\v2\x19.tamp.v1.DownsamplingLeftR\x10downsamplingLeft\x12\x1a\n" +
-	"\bexported\x18\x10 \x01(\bR\bexported\x12 \n" +
+	"\bexported\x18\x10 \x01(\bR\bexported\x121\n" +
+	"\x14dropped_after_export\x18\xcc\x03 \x01(\bR\x12droppedAfterExport\x12 \n" +
 	"\vincarnation\x18< \x01(\aR\vincarnation\x12!\n" +
 	"\funtimed_runs\x18F \x01(\x04R\vuntimedRuns\x12#\n" +
 	"\roverlaid_rows\x18G \x01(\x04R\foverlaidRows\x12#\n" +

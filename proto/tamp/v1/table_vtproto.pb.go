@@ -247,6 +247,18 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DroppedAfterExport {
+		i--
+		if m.DroppedAfterExport {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.DownsamplingLeft != nil {
 		size, err := m.DownsamplingLeft.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1306,6 +1318,9 @@ func (m *Table) SizeVT() (n int) {
 	if m.DownsamplingLeft != nil {
 		l = m.DownsamplingLeft.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DroppedAfterExport {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2924,6 +2939,26 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 460:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DroppedAfterExport", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DroppedAfterExport = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

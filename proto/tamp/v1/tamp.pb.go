@@ -1524,9 +1524,11 @@ type ListTablesRequest struct {
 	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// Only tables whose names hold this text, whatever their case. Each shard gives its best 21: the exact name,
 	// then names that start with it, then the others, and shorter names first.
-	Search        string `protobuf:"bytes,120,opt,name=search,proto3" json:"search,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Search string `protobuf:"bytes,120,opt,name=search,proto3" json:"search,omitempty"`
+	// Also the tables that were dropped after an export, for as long as they have files.
+	DroppedAfterExport bool `protobuf:"varint,121,opt,name=dropped_after_export,json=droppedAfterExport,proto3" json:"dropped_after_export,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ListTablesRequest) Reset() {
@@ -1571,6 +1573,13 @@ func (x *ListTablesRequest) GetSearch() string {
 		return x.Search
 	}
 	return ""
+}
+
+func (x *ListTablesRequest) GetDroppedAfterExport() bool {
+	if x != nil {
+		return x.DroppedAfterExport
+	}
+	return false
 }
 
 type ListTablesResponse struct {
@@ -2654,10 +2663,11 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x19\n" +
 	"\bif_empty\x18Z \x01(\bR\aifEmpty\x12!\n" +
-	"\fif_restoring\x18x \x01(\tR\vifRestoring\"C\n" +
+	"\fif_restoring\x18x \x01(\tR\vifRestoring\"u\n" +
 	"\x11ListTablesRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
-	"\x06search\x18x \x01(\tR\x06search\"<\n" +
+	"\x06search\x18x \x01(\tR\x06search\x120\n" +
+	"\x14dropped_after_export\x18y \x01(\bR\x12droppedAfterExport\"<\n" +
 	"\x12ListTablesResponse\x12&\n" +
 	"\x06tables\x18\x01 \x03(\v2\x0e.tamp.v1.TableR\x06tables\"\x85\x01\n" +
 	"\x0fListJobsRequest\x12\x14\n" +

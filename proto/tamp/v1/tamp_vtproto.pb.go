@@ -1489,6 +1489,18 @@ func (m *ListTablesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DroppedAfterExport {
+		i--
+		if m.DroppedAfterExport {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc8
+	}
 	if len(m.Search) > 0 {
 		i -= len(m.Search)
 		copy(dAtA[i:], m.Search)
@@ -2996,6 +3008,9 @@ func (m *ListTablesRequest) SizeVT() (n int) {
 	l = len(m.Search)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DroppedAfterExport {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6892,6 +6907,26 @@ func (m *ListTablesRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Search = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 121:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DroppedAfterExport", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DroppedAfterExport = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
