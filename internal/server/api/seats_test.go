@@ -119,7 +119,7 @@ func TestAListOfTablesIsNotCutShortByASeatThatLeavesAndReturns(t *testing.T) {
 		_, err := r.service.CreateTable(t.Context(), &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: "t" + strconv.Itoa(i), Format: "f"}})
 		r.check(err)
 	}
-	err := r.service.sendTables(t.Context(), 0, "", func(*tampv1.ListTablesResponse) error {
+	err := r.service.sendTables(t.Context(), 0, &tampv1.ListTablesRequest{}, func(*tampv1.ListTablesResponse) error {
 		r.place(&tampv1.Seat{Id: 1, Holder: 2, Epoch: 1}, 0, 0)
 		r.place(&tampv1.Seat{Id: 1, Holder: 1, Epoch: 2, Former: []uint64{2}}, 0, 1)
 		return nil
