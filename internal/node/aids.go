@@ -8,11 +8,14 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/outbox"
 	"github.com/quarrystone/tamp/internal/core/replica"
+	"github.com/quarrystone/tamp/internal/core/segment"
 	"github.com/quarrystone/tamp/internal/core/shard"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -46,7 +49,10 @@ func (h *shardHost) loadRebuildAids(boot *replica.Boot) {
 	if saved := (&wire.CatalogHeader{}); usable(h.snapshots.Site().Load(saved)) {
 		h.site.latest.Store(new(h.siteOf(saved.GetSettings(), saved.GetChain().GetId())))
 	}
-	if annex := (&wire.Unshipped{}); usable(h.snapshots.Annex(boot.State.GetSnapshot().GetFile()).Load(annex)) && annex.GetLink() != "" {
+	file := boot.State.GetSnapshot().GetFile()
+	h.annexes.Hold(file)
+	usable(h.annexes.Release())
+	if annex := (&wire.Unshipped{}); usable(h.annexes.Whole(file).Load(annex)) && annex.GetLink() != "" {
 		shard.UseAnnex(boot, annex)
 	}
 }
@@ -96,18 +102,34 @@ func (h *shardHost) chainSites(known catalog.ChainSite) (sites []catalog.ChainSi
 	return sites
 }
 
-func (h *shardHost) saveAnnex(file uint64, annex io.WriterTo) error {
+func (h *shardHost) saveAnnex(file uint64, annex *segment.Annex) error {
 	if annex == nil {
 		return nil
 	}
-	return h.snapshots.Annex(file).Save(stoppableState{h.ctx, annex})
+	return h.annexes.Save(file, annex.After, stoppableState{h.ctx, annex})
 }
 
-// savePreface makes the annex of a copied snapshot.
-func (h *shardHost) savePreface(file uint64, preface *wire.Unshipped) error {
-	data, err := preface.MarshalVT()
-	if len(data) > 0 {
-		err = h.saveAnnex(file, bytes.NewReader(data))
+// annexCopy gives a copied or rebuilt snapshot the replica's own trail, if its log leads there, and otherwise its preface.
+func (h *shardHost) annexCopy(file uint64, place *wire.Snapshot, preface *wire.Unshipped) error {
+	var annex *segment.Annex
+	if err := h.call(h.ctx, func(time.Duration) { annex = h.shard.Sequel(place) }); err != nil {
+		return err
 	}
-	return err
+	if annex == nil && preface != nil {
+		annex = &segment.Annex{WriterTo: outbox.Annex(func() *wire.Unshipped { return preface })}
+	}
+	return h.saveAnnex(file, annex)
+}
+
+func (h *shardHost) trailOf(file uint64) shard.Trail {
+	return func(visit func(*wire.Unshipped) error) error {
+		return h.annexes.Read(file, func(r io.Reader) error { return outbox.ScanAnnex(stoppableReader{h.ctx, r}, visit) })
+	}
+}
+
+// giveUpTrail is for a disk so short that ingests are refused. One that filled could not even log the link that would free it.
+func (h *shardHost) giveUpTrail() {
+	if found, err := h.annexes.GiveUpEarlier(); found {
+		h.logger.Warn("the disk is short, so this node no longer keeps the earlier log that the store may lack. Until the store has caught up, only another replica can mend its catalog", "failure", err)
+	}
 }

@@ -35,11 +35,7 @@ func (n *Node) Read(ctx context.Context, shard uint32, f func(*catalog.Catalog))
 
 // Inspect is Read without asking the leader, so the catalog may be behind.
 func (n *Node) Inspect(ctx context.Context, shard uint32, f func(*catalog.Catalog)) error {
-	h, err := n.hosting(shard)
-	if err != nil {
-		return err
-	}
-	return h.call(ctx, func(time.Duration) { f(h.shard.Catalog()) })
+	return n.Outbox(ctx, shard, func(c *catalog.Catalog, _ *outbox.Outbox) { f(c) })
 }
 
 // Outbox is Inspect, and also shows what waits to be shipped to the store.
@@ -48,7 +44,16 @@ func (n *Node) Outbox(ctx context.Context, shard uint32, f func(*catalog.Catalog
 	if err != nil {
 		return err
 	}
-	return h.call(ctx, func(time.Duration) { f(h.shard.Catalog(), h.shard.Outbox()) })
+	var lost error
+	err = h.call(ctx, func(time.Duration) {
+		if lost = h.shard.LostTo(); lost == nil {
+			f(h.shard.Catalog(), h.shard.Outbox())
+		}
+	})
+	if lost != nil {
+		return fmt.Errorf("%w: %w", lost, replica.ErrNoLeader)
+	}
+	return err
 }
 
 func (n *Node) hosting(shard uint32) (*shardHost, error) {

@@ -72,7 +72,7 @@ func (h *shardHost) FetchSnapshot(from, ticket, file uint64) {
 		err := h.node.copyTurns.take(ctx, from, h.snapshotBytes.Load()+h.segments.Bytes(), h.node.freeDisk, func() (err error) {
 			request := &wire.CopySnapshotRequest{Shard: h.id, Ticket: ticket}
 			moved, err = h.copyFrom(ctx, from, request, func(donated *wire.Snapshot, r io.Reader) (err error) {
-				if state, donated.Bytes, err = h.storeCopy(file, r); err == nil {
+				if state, donated.Bytes, err = h.storeCopy(file, donated, r); err == nil {
 					snapshot, donated.SegmentBytes = donated, state.(*shard.State).Named().Bytes()
 				}
 				return err
@@ -94,13 +94,17 @@ func (h *shardHost) FetchSnapshot(from, ticket, file uint64) {
 }
 
 // storeCopy makes a snapshot file of a checkpoint whose segments have arrived.
-func (h *shardHost) storeCopy(file uint64, from io.Reader) (state any, bytes uint64, err error) {
+func (h *shardHost) storeCopy(file uint64, place *wire.Snapshot, from io.Reader) (state any, bytes uint64, err error) {
 	if state, bytes, err = h.snapshots.Receive(file, from, h.decode); err == nil {
 		copied := state.(*shard.State)
-		err = cmp.Or(h.holdSegments(file, copied.Named()), h.savePreface(file, copied.Preface()))
+		err = cmp.Or(h.holdSegments(file, copied.Named()), h.annexCopy(file, place, copied.Preface()))
 	}
 	if err != nil && !errors.Is(err, logstore.ErrBadSource) && h.ctx.Err() == nil {
-		h.node.fail(h.node.diskFault("store a snapshot", err))
+		h.outlast("store a snapshot", err) // The replica tries again by itself.
+	}
+	if err != nil {
+		h.segments.Release(file)
+		h.removeSnapshot(file)
 	}
 	return state, bytes, err
 }

@@ -130,11 +130,13 @@ func (h *shardHost) save(file uint64, state io.WriterTo) (bytes uint64, err erro
 // DeleteSnapshot implements replica.Env.
 func (h *shardHost) DeleteSnapshot(file uint64) {
 	h.segments.Release(file)
-	h.inBackground(func() {
-		if err := h.snapshots.Delete(file); err != nil {
-			h.logger.Warn("could not remove an old snapshot; the next restart will", "cause", err)
-		}
-	})
+	h.inBackground(func() { h.removeSnapshot(file) })
+}
+
+func (h *shardHost) removeSnapshot(file uint64) {
+	if err := errors.Join(h.snapshots.Delete(file), h.annexes.Release(file)); err != nil {
+		h.logger.Warn("could not remove an old snapshot; the next restart will", "cause", err)
+	}
 }
 
 // These three keep a snapshot of gigabytes from holding up Close.

@@ -15,7 +15,7 @@ const (
 	stuckAfter = time.Minute
 )
 
-// Stuck says what has made no progress for a minute, or returns "". Waiting for other members is not being stuck.
+// Stuck says what has made no progress for a minute, or returns "". Waiting for other members, or for room on the disk, is not being stuck.
 func (n *Node) Stuck() string { return n.stalled(stuckAfter) }
 
 func (n *Node) stalled(limit time.Duration) string {
@@ -26,7 +26,7 @@ func (n *Node) stalled(limit time.Duration) string {
 	if age := n.now() - time.Duration(m.door.tickedAt.Load()); age > limit {
 		return fmt.Sprintf("its door has not run for %v; check its CPU and memory", age.Round(time.Second))
 	}
-	if age := m.log.wait(); age > limit {
+	if age := m.log.wait(); age > limit && !n.diskIsFull() {
 		return fmt.Sprintf("a write to its disk has taken %v so far; check the disk", age.Round(time.Second))
 	}
 	for _, h := range m.hosted() {
@@ -49,7 +49,7 @@ func (n *Node) Unfit() string {
 	if placement.HasLeft(m.placement(), m.id) {
 		return "it is being removed"
 	}
-	if int64(n.now()) < n.fullNoticeAt.Load()+int64(2*tendEvery) && n.fullNoticeAt.Load() != 0 {
+	if n.diskIsFull() {
 		return "its disk is full"
 	}
 	if n.ReadsSlowly() {

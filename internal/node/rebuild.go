@@ -60,7 +60,7 @@ func (h *shardHost) rebuild(request *shard.Rebuild) (snapshot *wire.Snapshot, st
 	has := segmentIDs(files)
 	go func() { w.CloseWithError(sendState(w, segment.SetOf(frozen), has, frozen)) }()
 	if _, err = h.receiveSegments(r, 0, files); err == nil {
-		state, snapshot.Bytes, err = h.storeCopy(request.File, r)
+		state, snapshot.Bytes, err = h.storeCopy(request.File, snapshot, r)
 	}
 	if err != nil {
 		return nil, nil, err
@@ -71,6 +71,7 @@ func (h *shardHost) rebuild(request *shard.Rebuild) (snapshot *wire.Snapshot, st
 
 // replayChain tries each place where the chain may be. None need be trusted, since only a link of the replica's own log is taken.
 func (h *shardHost) replayChain(request shard.Rebuild) (_ *wire.Snapshot, _ io.WriterTo, first error) {
+	request.Trail = h.trailOf(request.Snapshot.GetFile())
 	for _, request.Site = range h.chainSites(request.Site) {
 		snapshot, frozen, err := h.node.cfg.Rebuild(h.ctx, h.member.genesis.ClusterId, &request)
 		if err == nil {

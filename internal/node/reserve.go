@@ -53,6 +53,8 @@ type reserves struct {
 	shortage  *wire.Shortage
 	// diskTight says that the log should give back the room that it can do without.
 	diskTight bool
+	// diskShort says that ingests are refused for want of disk.
+	diskShort bool
 	// memoryTight says that whatever can be read or made again should give back memory.
 	memoryTight bool
 }
@@ -65,6 +67,7 @@ func judgeReserves(gauges []gauge, files uint64) *reserves {
 			continue
 		}
 		r.diskTight = r.diskTight || g.name == "disk"
+		r.diskShort = r.diskShort || g.name == "disk" && g.used >= g.large
 		r.warnings = append(r.warnings, fmt.Sprintf(
 			`uses %s of %s. The largest tables' ingests are refused from %s, and all from %s. See "Memory or disk runs short" in the runbook`,
 			humanize.IBytes(g.used), g.name, humanize.IBytes(g.large), humanize.IBytes(g.allTables)))

@@ -1,14 +1,14 @@
 package node
 
 import (
-	"errors"
+	"context"
 	"maps"
 	"runtime"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/segment"
+	"github.com/quarrystone/tamp/internal/node/logstore"
 	"github.com/quarrystone/tamp/internal/segstore"
 )
 
@@ -72,24 +72,42 @@ func (n *Node) ReadsSlowly() bool { return n.slowReads.Load() > 0 }
 // outlast takes the failure of a write that can be repeated. If the disk is only full, it waits a while and returns true.
 // Otherwise the node stops. Meanwhile it is unfit, and its replicas follow until too much is unwritten.
 func (h *shardHost) outlast(step string, err error) (again bool) {
-	if !errors.Is(err, syscall.ENOSPC) {
+	if !logstore.IsFull(err) {
 		h.node.fail(h.node.diskFault(step, err))
 		return false
 	}
-	if last, now := h.node.fullNoticeAt.Load(), int64(h.node.now()); now >= last && h.node.fullNoticeAt.CompareAndSwap(last, now+int64(noticeEvery)) {
-		h.logger.Error(`the disk is full, so this node waits to `+step+`. See "Memory or disk runs short" in the runbook`, "cause", err)
-		for _, other := range h.member.hosted() {
-			if other.isLoaded() {
-				other.mailbox.post(func(time.Duration) { other.shard.HandOver(0) })
-			}
-		}
+	return h.node.awaitRoom(h.ctx, step, err)
+}
+
+// awaitRoom follows a step that found the disk full, and reports whether to try that again.
+func (n *Node) awaitRoom(ctx context.Context, step string, cause error) (again bool) {
+	if last, now := n.fullNoticeAt.Load(), int64(n.now()); now >= last && n.fullNoticeAt.CompareAndSwap(last, now+int64(noticeEvery)) {
+		n.cfg.Logger.Error(`the disk is full, so this node waits to `+step+`. See "Memory or disk runs short" in the runbook`, "cause", cause)
+		n.member.Load().offerLeads()
 	}
 	select {
 	case <-time.After(tendEvery):
 		return true
-	case <-h.ctx.Done():
+	case <-ctx.Done():
 		return false
 	}
+}
+
+// offerLeads has each shard that the member leads go to any other. The member may be nil.
+func (m *member) offerLeads() {
+	if m == nil {
+		return
+	}
+	for _, h := range m.hosted() {
+		if h.isLoaded() {
+			h.mailbox.offer(func(time.Duration) { h.shard.HandOver(0) })
+		}
+	}
+}
+
+func (n *Node) diskIsFull() bool {
+	noticeAt := n.fullNoticeAt.Load()
+	return noticeAt != 0 && int64(n.now()) < noticeAt+int64(2*tendEvery)
 }
 
 func (h *shardHost) measureSegments(diskTight bool) {
@@ -141,6 +159,9 @@ func (h *shardHost) sweepSegments(closeIdle bool) {
 		h.logger.Warn("could not remove an old piece of the catalog; the next restart will", "cause", err)
 	}
 	h.received.dropIfOlder(keepReceivedFor)
+	if reserves := h.node.reserves.Load(); reserves != nil && reserves.diskShort {
+		h.giveUpTrail()
+	}
 	if closeIdle {
 		h.segments.CloseIdle()
 	}

@@ -33,6 +33,7 @@ type shardHost struct {
 	mailbox   *mailbox
 	repeater  *heartbeatRepeater
 	snapshots logstore.Snapshots
+	annexes   *logstore.Annexes
 	// segments may be replaced until loaded is closed.
 	segments *segstore.Dir
 	received received
@@ -90,7 +91,7 @@ func newShardHost(n *Node, m *member, id uint32, p *tampv1.Placement) *shardHost
 	seat := p.SeatOf(id, m.id)
 	h := &shardHost{
 		node: n, member: m, id: id, seat: seat.Id, logger: n.cfg.Logger.With("shard", id),
-		snapshots: n.folder.Snapshots(id), loaded: make(chan struct{}),
+		snapshots: n.folder.Snapshots(id), annexes: n.folder.Snapshots(id).Annexes(), loaded: make(chan struct{}),
 		stopFetch: func() {}, heldLimit: max(leastHeldLimit, n.MemoryBytes()/heldShare),
 	}
 	h.mailbox, h.allowCut = m.scheduler.mailbox(h), func(time.Duration) { h.shard.AllowCut() }

@@ -49,9 +49,13 @@ type onlyMember struct {
 }
 
 func startOnlyMember(t *testing.T, store *tampv1.Store) *onlyMember {
+	return startWithMarkers(t, store, t.TempDir())
+}
+
+func startWithMarkers(t *testing.T, store *tampv1.Store, markers string) *onlyMember {
 	t.Setenv("AWS_ACCESS_KEY_ID", storetest.AccessKey)
 	t.Setenv("AWS_SECRET_ACCESS_KEY", storetest.SecretKey)
-	m := &onlyMember{t: t, config: server.Config{Listen: servertest.HoldPort(t), Node: node.Config{DataDir: t.TempDir(), MarkerDir: t.TempDir(), SnapshotFloor: 1 << 20}}}
+	m := &onlyMember{t: t, config: server.Config{Listen: servertest.HoldPort(t), Node: node.Config{DataDir: t.TempDir(), MarkerDir: markers, SnapshotFloor: 1 << 20}}}
 	m.start()
 	servertest.Init(t, []*servertest.Node{m.Node}, 1, 1, &tampv1.Settings{Store: store, ShipEveryMs: 200})
 	m.client = connectTo(t, client.Config{}, m.Node)
@@ -100,6 +104,22 @@ func (m *onlyMember) create() error {
 	return err
 }
 
+// overflowOutbox has the member save a snapshot in a life with so little memory that its outbox keeps nothing.
+func (m *onlyMember) overflowOutbox() {
+	restartWith := func(memory uint64) {
+		m.Stop()
+		m.config.Node.MemoryBytes = memory
+		m.start()
+	}
+	restartWith(1 << 20)
+	m.untilSnapshot(func() error {
+		m.tables++
+		_, err := m.client.AlterTable(m.t.Context(), &tampv1.AlterTableRequest{Table: "t", FormatOptions: fmt.Sprintf("%60000d", m.tables)})
+		return err
+	})
+	restartWith(0)
+}
+
 // checkRebuilt cuts some of the stopped member's files short, and starts it.
 func (m *onlyMember) checkRebuilt(pattern string) {
 	paths, err := filepath.Glob(filepath.Join(m.config.Node.DataDir, "shard-0", pattern))
@@ -126,6 +146,33 @@ func TestAShardIsRebuiltWithTheCommitsThatTheStoreLacks(t *testing.T) {
 			m.Stop()
 			down.Store(false)
 			m.checkRebuilt("*." + damaged)
+		})
+	}
+}
+
+func TestAShardIsRebuiltAfterAnOutageThatOutlastsItsOutbox(t *testing.T) {
+	for _, damaged := range []string{"snapshot", "piece"} {
+		t.Run(damaged, func(t *testing.T) {
+			store, down := aliasOf(t, storetest.Start(t).Store)
+			markers, err := os.MkdirTemp("/dev/shm", "tamp-test") //nolint:usetesting // It must be memory-backed.
+			if err != nil {
+				t.Skip("without sync markers, a restart waits for the store")
+			}
+			t.Cleanup(func() { check(t, os.RemoveAll(markers)) })
+			m := startWithMarkers(t, store, markers)
+			down.Store(true)
+			for range 2 {
+				m.overflowOutbox()
+				m.untilSnapshot(m.ingest)
+			}
+			m.Stop()
+			down.Store(false)
+			m.checkRebuilt("*." + damaged)
+			m.Await(t, "the end of the earlier annexes", func(*tampv1.NodeStatus) bool {
+				check(t, m.ingest())
+				annexes, _ := filepath.Glob(filepath.Join(m.config.Node.DataDir, "shard-0", "*-*.annex"))
+				return len(annexes) == 0
+			})
 		})
 	}
 }

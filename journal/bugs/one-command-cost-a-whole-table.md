@@ -10,7 +10,7 @@ One commit of 900 one-file runs killed a node of 1 GiB, since each cell ended in
 
 **Fix.** A large run's page stays where it is, with new pages beside it, and no slab outlives the commit there. Once a shard holds a sixteenth of the node's memory, further cells are read one by one in the apply, and not held.
 
-**Cost.** Such an apply waits for the disk. If it meets a damaged piece there, the process ends.
+**Cost.** Such an apply waits for the disk. If it meets a damaged piece there, the replica [drops its state](a-full-or-damaged-disk-ended-the-process.md).
 
 **Test.** `TestASmallCommitDoesNotLoadAllTheLargeRunsBesideIt`.
 

@@ -15,4 +15,4 @@
 
 **Cost.** Each snapshot of a shard with a store writes one more file, with the log since the last link.
 
-**What remains.** The entries since the last link are kept only up to the outbox's size. If the store is down for longer, and then every replica is damaged, no disk has those commits.
+The annex was at first bounded by the outbox, which [a long outage overflowed](a-long-outage-left-no-way-to-rebuild.md).

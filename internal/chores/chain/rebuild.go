@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 
@@ -56,6 +57,7 @@ func (s *search) rebuild(ctx context.Context, request *shard.Rebuild) (*wire.Sna
 	if err != nil {
 		return nil, nil, err
 	}
+	var passed []*wire.LinkHeader
 	for name, left := head.Link.Name, linksBeforeSnapshot; name != "" && left > 0; {
 		header, err := s.Header(ctx, name)
 		if err != nil {
@@ -68,9 +70,33 @@ func (s *search) rebuild(ctx context.Context, request *shard.Rebuild) (*wire.Sna
 		if header.GetLastIndex() <= request.After {
 			left--
 		}
-		name = Name(cmp.Or(header.GetParent(), header.GetPrevious()))
+		name, passed = Name(cmp.Or(header.GetParent(), header.GetPrevious())), append(passed, header)
 	}
-	return nil, nil, errNotReached
+	return s.rebuildByTrail(ctx, request, passed)
+}
+
+// rebuildByTrail makes the state of the replica's snapshot, from one of some links and the entries that its disk has kept since.
+func (s *search) rebuildByTrail(ctx context.Context, request *shard.Rebuild, links []*wire.LinkHeader) (*wire.Snapshot, io.WriterTo, error) {
+	if request.Trail == nil {
+		return nil, nil, errNotReached
+	}
+	name, skip, err := request.Trail.Find(links)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w: %w", errNotReached, err)
+	} else if name == "" {
+		return nil, nil, errNotReached
+	}
+	c, link, err := s.load(ctx, goal{end: Name(name)}, nil)
+	if err == nil {
+		err = request.Trail.After(skip, func(entries [][]byte) error {
+			_, err := s.apply(c, readLink{link, entries}, nil)
+			return cmp.Or(err, ctx.Err())
+		})
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	return request.Snapshot, c.Pager().Writer().Checkpoint(c.RootNow()), nil
 }
 
 func (s *search) checkpointAfter(ctx context.Context, name Name, entries [][]byte) (io.WriterTo, error) {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 	"time"
 
@@ -26,33 +25,6 @@ func (o *Outbox) Preface() []byte {
 		return PrefaceOf(saved)
 	}
 	return nil
-}
-
-// Annex is Preface however many the entries are, as a bare wire.Unshipped. Any goroutine may write it. It is nil if no link is known.
-func (o *Outbox) Annex() io.WriterTo {
-	if len(o.cut) == 0 {
-		return nil
-	}
-	return annex{o.Frozen()}
-}
-
-type annex struct{ *Outbox }
-
-// WriteTo writes a message for each entry, to spare memory. Together they read as one.
-func (a annex) WriteTo(w io.Writer) (written int64, err error) {
-	write := func(part *wire.Unshipped) {
-		if data, _ := part.MarshalVT(); err == nil { // It never fails.
-			var n int
-			n, err = w.Write(data)
-			written += int64(n)
-		}
-	}
-	saved := a.unshipped(math.MaxUint64)
-	write(&wire.Unshipped{Link: saved.GetLink(), Count: saved.GetCount(), Changed: saved.GetChanged()})
-	for entry := range slices.Chunk(saved.GetEntries(), 1) {
-		write(&wire.Unshipped{Entries: entry})
-	}
-	return written, err
 }
 
 // unshipped returns the entries since some link, or nil if any is missing or they are too many.

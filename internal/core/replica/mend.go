@@ -44,6 +44,14 @@ func (r *Replica) SetDamaged(damaged bool) {
 	m.damaged = m.stateless || m.unreadable || m.disowned && !m.replaced
 }
 
+// LoseState is for the machine's Apply, if that has failed half-way. The machine has then dropped its state, and does not lead.
+func (r *Replica) LoseState() {
+	r.mending.damaged, r.mending.stateless, r.applier.leading = true, true, 0
+	if r.leads() {
+		r.resign()
+	}
+}
+
 // SetDisowned says whether the machine's state is wrong, though it can be read. It is then mended as a damaged one is, once.
 func (r *Replica) SetDisowned(disowned bool) {
 	if m := &r.mending; m.disowned != disowned {

@@ -67,8 +67,12 @@ func (r *Replica) PassOverDonor() {
 }
 
 // Unapplied returns what the machine would be given if the rest of the log committed.
-func (r *Replica) Unapplied() (entries [][]byte) {
-	for _, e := range r.log.after(r.applier.index, math.MaxUint64) {
+func (r *Replica) Unapplied() [][]byte {
+	return proposals(r.log.after(r.applier.index, math.MaxUint64))
+}
+
+func proposals(logged []*pb.Entry) (entries [][]byte) {
+	for _, e := range logged {
 		if data := e.GetData(); len(data) > 0 {
 			entries = append(entries, data[1:])
 		}

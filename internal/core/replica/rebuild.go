@@ -6,6 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/core/recovery"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -28,8 +29,10 @@ type Rebuild struct {
 	// Applied is the machine's place.
 	Applied *wire.Snapshot
 	// After is the index of the replica's snapshot. An earlier state is of no use.
-	After   uint64
-	entries []*pb.Entry
+	After uint64
+	// Snapshot is its place and file, or nil.
+	Snapshot *wire.Snapshot
+	entries  []*pb.Entry
 }
 
 // Find returns the place of the entry with an index, if what the machine proposed in it has this xxhash. Otherwise it returns nil.
@@ -53,8 +56,28 @@ func (r *Replica) BeginRebuild() *Rebuild {
 	}
 	m.rebuilding = r.newFile()
 	after := l.snapshot.GetIndex()
-	return &Rebuild{File: m.rebuilding, Applied: r.place(), After: after, entries: slices.Clone(l.checked(after+1, l.commit+1))}
+	return &Rebuild{File: m.rebuilding, Applied: r.place(), After: after, Snapshot: proto.CloneOf(l.snapshot), entries: slices.Clone(l.checked(after+1, l.commit+1))}
 }
+
+// SinceSnapshot returns the file of the replica's snapshot, and a function that lists what the machine is given from there through a place.
+// Any goroutine may call that. It is nil if the log does not lead to that place.
+func (r *Replica) SinceSnapshot(place *wire.Snapshot) (file uint64, entries func() [][]byte) {
+	l, to := &r.log, recovery.PositionOf(place)
+	if to.Index < l.snapshot.GetIndex() || !l.holds(to) {
+		return 0, nil
+	}
+	from, end := l.snapshot.GetIndex()-l.base.Index, to.Index-l.base.Index
+	logged, sums := slices.Clone(l.entries[from:end]), slices.Clone(l.sums[from:end])
+	return l.snapshot.GetFile(), func() [][]byte {
+		for i, sum := range sums {
+			sum.Check(logged[i])
+		}
+		return proposals(logged)
+	}
+}
+
+// Place returns the machine's.
+func (r *Replica) Place() *wire.Snapshot { return r.place() }
 
 func (r *Replica) mayMend() bool {
 	return r.mending.damaged && r.raft != nil && r.copying == nil && r.snapshots.fetch == nil && r.handover.tenure == wire.Tenure_TENURE_HOLDING

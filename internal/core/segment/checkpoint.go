@@ -26,9 +26,15 @@ type Checkpoint struct {
 	// Preface is written first. Whoever sets it must consume it before Open.
 	Preface []byte
 	// Annex is not written. It is for whoever stores the checkpoint to keep apart from it, and may be nil.
-	Annex    io.WriterTo
+	Annex *Annex
 	manifest []byte
 	root     io.WriterTo
+}
+
+// An Annex has entries that lead up to a checkpoint. They start at the snapshot in the file After, unless that is 0.
+type Annex struct {
+	After uint64
+	io.WriterTo
 }
 
 // Checkpoint seals the open segments. The root must reach exactly the items that are live now.

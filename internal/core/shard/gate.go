@@ -31,8 +31,8 @@ type paging struct {
 	cleansHarder   bool
 	// When a tight disk last asked for a snapshot, and when tidying was last free to go on.
 	tightSnapshotAt, hadRoomAt time.Duration
-	// From BootStateless.
-	siteAtBoot catalog.ChainSite
+	// Where the chain is, while the replica has no state.
+	lastSite catalog.ChainSite
 }
 
 // SetBudget bounds the memory that the catalog holds beside its store's cache.

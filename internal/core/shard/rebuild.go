@@ -12,7 +12,9 @@ import (
 // A Rebuild says from which links of its chain a damaged replica's state can be made again. Any goroutine may use it.
 type Rebuild struct {
 	*replica.Rebuild
-	Site      catalog.ChainSite
+	Site catalog.ChainSite
+	// Trail is for the driver to set, if it keeps annexes.
+	Trail     Trail
 	unshipped *outbox.Outbox
 }
 
@@ -62,7 +64,7 @@ func (s *State) Preface() *wire.Unshipped { return s.unshipped }
 
 func (s *Shard) keepRemains(boot replica.Boot) {
 	if remains, is := boot.Snapshot.(unreadableError); is {
-		s.paging.siteAtBoot = remains.Site
+		s.paging.lastSite = remains.Site
 		s.outbox.Resume(s.now, remains.unshipped)
 	}
 }
@@ -72,9 +74,9 @@ func (s *Shard) rebuildIfDue() {
 	switch {
 	case request == nil:
 	case s.replica.Status().Stateless:
-		s.env.Rebuild(&Rebuild{request, s.paging.siteAtBoot, s.outbox.Frozen()})
+		s.env.Rebuild(&Rebuild{Rebuild: request, Site: s.paging.lastSite, unshipped: s.outbox.Frozen()})
 	default:
-		s.env.Rebuild(&Rebuild{request, s.catalog.ChainSite(), s.outbox.Frozen()})
+		s.env.Rebuild(&Rebuild{Rebuild: request, Site: s.catalog.ChainSite(), unshipped: s.outbox.Frozen()})
 	}
 }
 

@@ -66,6 +66,7 @@ type Shard struct {
 	shortTerms shortTerms
 	agreement  agreement
 	paging     paging
+	lostTo     error
 	// When this replica last knew of a leader, or was not outvoted.
 	othersServedAt time.Duration
 
@@ -241,23 +242,30 @@ type machine struct{ *Shard }
 
 func (m machine) Apply(_ uint64, data []byte) (extraBytes uint64) {
 	m.appliedEntries++
-	defer m.followAdoption(m.catalog.Adoptions())
-	defer m.voteOnEntry()
+	adoptions := m.catalog.Adoptions()
+	if !m.applyOrLose(func() { m.change(data) }) {
+		return 0
+	}
+	m.outbox.Applied(m.now, m.replica.AppliedIndex(), data, m.catalog, m.leader != nil)
+	extraBytes = m.extraBytes()
+	m.voteOnEntry()
+	m.followAdoption(adoptions)
+	return extraBytes
+}
+
+func (m machine) change(data []byte) {
 	if m.leader != nil {
 		m.leader.applyNext()
-		m.outbox.Applied(m.now, m.replica.AppliedIndex(), data, m.catalog, true)
-		return m.extraBytes()
+		return
 	}
 	commands, declines, err := m.replayEntry(data)
 	if err != nil {
 		panic(fmt.Sprintf("shard %d: a committed entry cannot be applied: %v", m.cfg.Shard, err))
 	}
-	m.outbox.Applied(m.now, m.replica.AppliedIndex(), data, m.catalog, false)
 	for _, cmd := range declines {
 		m.declined.add(m.now, cmd.GetDecline())
 	}
 	m.appliedCommands += uint64(commands)
-	return m.extraBytes()
 }
 
 func (m machine) extraBytes() uint64 {
@@ -270,7 +278,7 @@ func (m machine) extraBytes() uint64 {
 func (m machine) Freeze() io.WriterTo {
 	frozen := m.freeze()
 	if checkpoint, is := frozen.(*segment.Checkpoint); is {
-		checkpoint.Preface, checkpoint.Annex = m.outbox.Preface(), m.outbox.Annex()
+		checkpoint.Preface, checkpoint.Annex = m.outbox.Preface(), m.annex()
 	}
 	return frozen
 }
@@ -282,7 +290,7 @@ func (m machine) Restore(decoded any) {
 	m.State = decoded.(*State)
 	m.outbox.Reset(m.catalog)
 	m.outbox.Resume(m.now, m.unshipped)
-	m.unshipped, m.named = nil, nil
+	m.unshipped, m.named, m.lostTo = nil, nil, nil
 	m.agreement = agreement{appliedAt: m.now}
 }
 
@@ -299,7 +307,11 @@ func (m machine) Lead(term uint64) {
 func (m machine) Follow() {
 	m.dispatcher.Follow()
 	m.leader.resign()
-	m.leader, m.outbox.Trouble, m.outbox.Stuck, m.outbox.Faults = nil, "", false, nil
+	m.forgetLead()
+}
+
+func (s *Shard) forgetLead() {
+	s.leader, s.outbox.Trouble, s.outbox.Stuck, s.outbox.Faults = nil, "", false, nil
 }
 
 func (machine) OverrideEntry(random uint32) []byte {

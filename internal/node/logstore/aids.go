@@ -1,25 +1,16 @@
 package logstore
 
-import (
-	"fmt"
-	"io"
-)
+import "io"
 
 const (
-	aidMagic    = "TAMPAIDS"
-	annexSuffix = ".annex"
-	siteName    = "site"
+	aidMagic = "TAMPAIDS"
+	siteName = "site"
 )
 
 // An Aid is a file that a shard needs only to be rebuilt from the store. It lies apart from the snapshot, so that it outlives damage to that.
 type Aid struct {
 	of   Snapshots
 	path string
-}
-
-// Annex has the entries between a link of the chain and a snapshot. It is deleted with that.
-func (s Snapshots) Annex(file uint64) Aid {
-	return Aid{s, s.fs.PathJoin(s.dir, fmt.Sprintf("%016x%s", file, annexSuffix))}
 }
 
 // Site says where the chain is.
@@ -35,10 +26,14 @@ func (a Aid) Save(content io.WriterTo) error {
 
 // Load verifies the content, which is one message.
 func (a Aid) Load(into interface{ UnmarshalVT([]byte) error }) error {
+	return a.read(func(r io.Reader) error { return readMessage(r, aidMagic, into.UnmarshalVT) })
+}
+
+func (a Aid) read(consume func(io.Reader) error) error {
 	file, err := a.of.fs.Open(a.path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	return readMessage(file, aidMagic, into.UnmarshalVT)
+	return consume(file)
 }

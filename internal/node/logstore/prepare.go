@@ -40,6 +40,9 @@ func (l *Log) Prepare() error {
 }
 
 func fillWithZeros(fs vfs.FS, path string, size uint64) error {
+	if patient, is := fs.(patientFS); is {
+		fs = patient.FS // A spare would take the room that the log waits for.
+	}
 	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err

@@ -116,10 +116,8 @@ func (w *watchedWriter) Write(p []byte) (n int, err error) {
 	return n, w.err
 }
 
-// Delete removes a file and its annex.
-func (s Snapshots) Delete(file uint64) error {
-	return errors.Join(unlessMissing(s.fs.Remove(s.path(file))), unlessMissing(s.fs.Remove(s.Annex(file).path)))
-}
+// Delete removes a file.
+func (s Snapshots) Delete(file uint64) error { return unlessMissing(s.fs.Remove(s.path(file))) }
 
 // KeepOnly removes every other file, finished or not. Nothing may be saved or received meanwhile.
 func (s Snapshots) KeepOnly(file uint64) error {
@@ -127,7 +125,7 @@ func (s Snapshots) KeepOnly(file uint64) error {
 	err = unlessMissing(err)
 	for _, name := range names {
 		path := s.fs.PathJoin(s.dir, name)
-		if strings.Contains(name, snapshotSuffix) && path != s.path(file) || strings.Contains(name, annexSuffix) && path != s.Annex(file).path {
+		if strings.Contains(name, snapshotSuffix) && path != s.path(file) {
 			err = errors.Join(err, s.fs.Remove(path))
 		}
 	}

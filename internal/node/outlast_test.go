@@ -1,0 +1,112 @@
+package node
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+func TestACommitThatMeetsADamagedPieceAsItAppliesEndsNoProcess(t *testing.T) {
+	c := pagingCluster(t, 3, func(*testNode) {})
+	c.importFiles(c.nodes[0], 0)
+	for _, n := range c.nodes {
+		c.saveImports(n)
+	}
+	leader, followers := c.roles()
+	begun := c.log(leader, &wire.Command{Op: &wire.Command_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: c.acknowledged[0]}}})
+	commit := &tampv1.CommitRequest{Token: begun.GetLease().GetToken()}
+	prefix := rules.Prefix(begun.GetRoot(), catalog.TableID(begun.GetTableId()), commit.Token)
+	for window := range int64(filesPerImport) {
+		commit.Runs = append(commit.Runs, &tampv1.Run{Partition: "0", Window: window, Files: []*tampv1.File{{Path: fmt.Sprint(prefix, window), Bytes: 1, Rows: 1}}})
+	}
+	for _, n := range []*testNode{leader, followers[0]} {
+		h := n.Node.member.Load().shard(0)
+		must(t, h.call(t.Context(), func(time.Duration) {
+			h.heldLimit = 1
+			h.shard.Catalog().Pager().SetLimit(1)
+		}))
+		for _, path := range c.pieces(n) {
+			must(t, unlessMissing(os.Truncate(path, 10)))
+		}
+	}
+	if o := c.log(followers[1], &wire.Command{Op: &wire.Command_Result{Result: rules.ResultOf(commit)}}); o.GetVerdict().GetVersion() == 0 {
+		t.Fatal(o)
+	}
+	for _, n := range c.nodes {
+		c.checkFiles(n, 2)
+	}
+}
+
+// fillableDisk refuses to write under some name while full is set, and counts that.
+func fillableDisk(name string, full *atomic.Bool, refused *atomic.Int64) vfs.FS {
+	return errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		writes := op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt || op.Kind == errorfs.OpCreate
+		if full.Load() && writes && strings.Contains(filepath.Base(op.Path), name) {
+			refused.Add(1)
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+}
+
+func TestANodeWaitsForRoomForItsLog(t *testing.T) {
+	c := emptyCluster(t, 1, 1, 1)
+	n := c.nodes[0]
+	var full atomic.Bool
+	var refused atomic.Int64
+	n.cfg.fs = fillableDisk("", &full, &refused)
+	c.found().write(n, 1)
+	awaitRetry := func() {
+		before := refused.Load()
+		c.eventually("a write is tried again", func() bool { return refused.Load() >= before+2 && n.Unfit() == "its disk is full" })
+	}
+	full.Store(true)
+	outcomes, session := c.submit(n, "delayed")
+	if awaitRetry(); len(outcomes) > 0 {
+		t.Fatalf("it answered %v", <-outcomes)
+	}
+	full.Store(false)
+	c.eventually("the write is acknowledged", func() bool { return len(outcomes) > 0 })
+	session.Close()
+	c.acknowledged = append(c.acknowledged, "delayed")
+	c.crash(n)
+	full.Store(true)
+	c.start(n)
+	awaitRetry()
+	c.crash(n)
+	full.Store(false)
+	c.start(n)
+	c.check(n)
+}
+
+func TestANodeWaitsForRoomForACopy(t *testing.T) {
+	var full atomic.Bool
+	var refused atomic.Int64
+	c := pagingCluster(t, 3, func(*testNode) {})
+	n := c.nodes[2]
+	c.importFiles(n, 0)
+	c.saveImports(n)
+	c.crash(n)
+	for _, path := range c.pieces(n) {
+		must(t, os.Remove(path))
+	}
+	full.Store(true)
+	n.cfg.fs = fillableDisk(".snapshot", &full, &refused)
+	c.start(n)
+	c.eventually("the copy is tried again", func() bool { return refused.Load() >= 2 })
+	full.Store(false)
+	c.checkFiles(n, 1)
+}
