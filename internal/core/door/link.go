@@ -45,6 +45,9 @@ type link struct {
 	forwards uint64
 	sentAt   time.Duration
 	mustPing bool
+
+	abandoned      map[wire.Request][]*op // Only results.
+	abandonedBytes int
 }
 
 // An op is a command on its way to a leader.
@@ -62,6 +65,8 @@ type op struct {
 	gaps         uint64 // The link's, when it was last sent.
 	queued       bool   // It is in unsent.
 	answered     bool
+	abandoned    bool
+	heldBack     bool // See waitsForAbandoned.
 	asksForLease bool // It counts in the link's requests.
 	sentAt       time.Duration
 	askedAt      time.Duration
@@ -89,6 +94,7 @@ func (l *link) find(id uint64) *op {
 }
 
 func (l *link) remove(o *op) {
+	l.reclaim(o)
 	o.answered = true
 	l.open--
 	if o.asksForLease {
@@ -132,7 +138,9 @@ func (d *Door) Report(now time.Duration, from uint64, r *wire.Report) {
 	if r.GetTerm() != l.term || (gap && l.silent(now)) {
 		l.leader, l.term, l.mustPing = from, r.GetTerm(), true
 		for _, o := range l.ops {
-			if o != nil {
+			if o != nil && o.abandoned {
+				l.remove(o)
+			} else if o != nil {
 				l.send(o)
 			}
 		}
@@ -205,8 +213,12 @@ func (d *Door) sweep(l *link) {
 			if o.sends > 0 && (l.silent(d.now) || o.sends > 1 || d.isWantedElsewhere(l, o)) {
 				d.free(o)
 			}
-		case o.session != nil && o.session.closed && (o.sends > 0 || l.leader == 0):
+		case o.session != nil && o.session.closed && (o.sends > 0 || l.leader == 0 || o.heldBack):
+			l.abandon(o)
+		case o.abandoned && !l.leaderHas(o):
 			l.remove(o)
+		case o.heldBack:
+			l.send(o)
 		}
 		if o.gaps != l.gaps && (age >= slowestResend || (age >= firstResend && o.sends == 1)) {
 			l.send(o)
@@ -233,8 +245,8 @@ func (d *Door) flush(l *link) {
 		f.UsualJobs, l.usualJobs = l.usualJobs, nil
 		for bytes := 0; len(rest) > 0 && bytes < maxForwardBytes; rest = rest[1:] {
 			o := rest[0]
-			o.queued = false
-			if !o.answered {
+			o.queued, o.heldBack = false, d.waitsForAbandoned(l, o)
+			if !o.answered && !o.heldBack {
 				o.sends++
 				o.sentAt, o.gaps = d.now, l.gaps
 				f.Add(o.id, o.Request)

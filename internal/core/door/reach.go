@@ -53,7 +53,7 @@ func (d *Door) Serving(now time.Duration) bool {
 func (d *Door) serveAround(l *link) {
 	kept := 0
 	for _, o := range l.ops {
-		if o == nil || o.waiter != nil {
+		if o == nil || o.waiter != nil || o.abandoned {
 			continue
 		}
 		if o.others != nil {
