@@ -46,8 +46,8 @@ type Folder struct {
 	fs   vfs.FS
 	dir  string
 	lock io.Closer
-	// patient is fs, until WaitForRoom.
-	patient vfs.FS
+	// wait is from WaitForRoom.
+	wait func(error) bool
 	// level is that of the member file. It is raised only with identityMu held, which orders the writes of that file.
 	level      atomic.Uint32
 	identityMu sync.Mutex
@@ -62,7 +62,7 @@ func Open(fs vfs.FS, dir string) (*Folder, error) {
 	if err != nil {
 		return nil, fmt.Errorf("lock the data folder %s (is another node using it?): %w", dir, err)
 	}
-	return &Folder{fs: fs, patient: fs, dir: dir, lock: lock}, nil
+	return &Folder{fs: fs, dir: dir, lock: lock}, nil
 }
 
 // Close unlocks the folder. Close its log first.
@@ -105,7 +105,7 @@ func (f *Folder) RaiseLevel(level uint32) error {
 	if identity == nil {
 		return fmt.Errorf("%s has no %s file", f.dir, memberName)
 	}
-	if err := writeAtomically(f.patient, f.path(memberName), identityWriter(identity, level)); err != nil {
+	if err := writeAtomically(f.patient(), f.path(memberName), identityWriter(identity, level)); err != nil {
 		return err
 	}
 	f.level.Store(level)
@@ -163,7 +163,7 @@ func (f *Folder) Adopt(identity *wire.Identity, prepare func() error) error {
 func (f *Folder) UpdateIdentity(identity *wire.Identity) error {
 	f.identityMu.Lock()
 	defer f.identityMu.Unlock()
-	return writeAtomically(f.patient, f.path(memberName), identityWriter(identity, f.Level()))
+	return writeAtomically(f.patient(), f.path(memberName), identityWriter(identity, f.Level()))
 }
 
 func identityWriter(identity *wire.Identity, level uint32) func(io.Writer) error {

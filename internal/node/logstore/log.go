@@ -95,7 +95,7 @@ type Log struct {
 // OpenLog reads the log, and returns each shard's state, entries and sync marker. It changes nothing on
 // the disk. A folder without a log has an empty one.
 func (f *Folder) OpenLog(cfg LogConfig) (*Log, []replica.Boot, error) {
-	return openLog(f.patient, f.path(logName), cfg)
+	return openLog(f.patient(), f.path(logName), cfg)
 }
 
 func openLog(fs vfs.FS, dir string, cfg LogConfig) (*Log, []replica.Boot, error) {

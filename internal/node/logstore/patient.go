@@ -12,7 +12,9 @@ func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is
 
 // WaitForRoom has the log and changes of the member file repeat a step that finds the disk full, for as long as wait returns true.
 // It must precede them. A sync is never repeated, since the kernel may have dropped what it could not write.
-func (f *Folder) WaitForRoom(wait func(cause error) (again bool)) { f.patient = patientFS{f.fs, wait} }
+func (f *Folder) WaitForRoom(wait func(cause error) (again bool)) { f.wait = wait }
+
+func (f *Folder) patient() vfs.FS { return patientFS{f.fs, f.wait} }
 
 type patientFS struct {
 	vfs.FS
@@ -21,7 +23,7 @@ type patientFS struct {
 
 func (p patientFS) repeat(step func() error) error {
 	for {
-		if err := step(); !IsFull(err) || !p.wait(err) {
+		if err := step(); !IsFull(err) || p.wait == nil || !p.wait(err) {
 			return err
 		}
 	}
