@@ -46,6 +46,9 @@ func (n *Node) SetLacksStore(lacks bool) { n.member.Load().balancer.lacksStore.S
 func (h *balancerHost) Self() balance.Self {
 	removed := h.member.placement().Member(h.member.id).GetState() != tampv1.MemberState_MEMBER_STATE_ACTIVE
 	self := balance.Self{DiskWait: h.member.log.wait(), Leaving: removed || h.node.leaving.Load(), LacksStore: h.lacksStore.Load()}
+	if h.node.ReadsSlowly() || h.node.diskIsFull() {
+		self.DiskWait = max(self.DiskWait, unfitAfter)
+	}
 	for i, replica := range h.member.seated() {
 		v := replica.view.Load()
 		self.Replicas = append(self.Replicas, v.status)

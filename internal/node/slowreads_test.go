@@ -34,6 +34,9 @@ func TestALeaderWhoseReadsHangSaysSoAndHandsOver(t *testing.T) {
 	c.eventually("it has handed over", func() bool {
 		return strings.Contains(leader.Unfit(), "a read of its disk") && !leader.Leads(0)
 	})
+	if leader.Node.member.Load().balancer.Self().DiskWait < unfitAfter {
+		t.Error("the balancer may give the shard back")
+	}
 	mend()
 	c.eventually("it is fit again", func() bool { return leader.Unfit() == "" })
 }

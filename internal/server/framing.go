@@ -53,7 +53,7 @@ func stateLengths(next http.Handler, answerLimit, totalLimit int64) http.Handler
 			w.Header().Set("Content-Length", strconv.FormatInt(held.size, 10))
 			w.WriteHeader(held.code)
 			// The length shows the client what is missing.
-			unread.Watch(int(held.size), func() { interruptWrite(w) }, func() { _, _ = held.body.WriteTo(w) })
+			unread.Watch(hostOf(r), int(held.size), func() { interruptWrite(w) }, func() { _, _ = held.body.WriteTo(w) })
 		}
 	})
 }

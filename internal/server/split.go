@@ -21,8 +21,7 @@ const (
 
 // split deals the connections of one listener out to the two gRPC servers and to HTTP/1, so that each is
 // served by its own transport. It returns when the listener closes.
-func split(l *limitedListener, sec security, memberSide, clientSide, httpSide *side, log *slog.Logger) {
-	arrivals := &intake.Arrivals{Limit: intake.BudgetBytes, Log: log}
+func split(l *limitedListener, sec security, arrivals *intake.Arrivals, memberSide, clientSide, httpSide *side, log *slog.Logger) {
 	for {
 		conn, spare, err := l.accept()
 		if errors.Is(err, net.ErrClosed) {

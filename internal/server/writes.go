@@ -1,6 +1,7 @@
 package server
 
 import (
+	"net"
 	"net/http"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 // timeEachWrite limits each write of an answer, in place of all together, so that a huge listing can end.
 func timeEachWrite(next http.Handler, limit time.Duration, stalls *intake.Stalls) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		next.ServeHTTP(timedWriter{w, http.NewResponseController(w), limit, stalls}, r)
+		next.ServeHTTP(timedWriter{w, http.NewResponseController(w), limit, stalls, hostOf(r)}, r)
 	})
 }
 
@@ -19,12 +20,18 @@ type timedWriter struct {
 	control *http.ResponseController
 	limit   time.Duration
 	stalls  *intake.Stalls
+	host    string
+}
+
+func hostOf(r *http.Request) string {
+	host, _, _ := net.SplitHostPort(r.RemoteAddr) // Those that have none count as one.
+	return host
 }
 
 func (w timedWriter) Write(p []byte) (n int, err error) {
 	_ = w.control.SetWriteDeadline(time.Now().Add(w.limit)) // The earlier one stands otherwise.
 	// Its buffer has room to spare, and the message that it was made from is kept too.
-	w.stalls.Watch(4*len(p), func() { interruptWrite(w) }, func() { n, err = w.ResponseWriter.Write(p) })
+	w.stalls.Watch(w.host, 4*len(p), func() { interruptWrite(w) }, func() { n, err = w.ResponseWriter.Write(p) })
 	return n, err
 }
 

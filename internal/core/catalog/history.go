@@ -141,8 +141,10 @@ type Update struct {
 	// ChangesOnly is false if the follower needs the whole image.
 	ChangesOnly bool
 	// Pruner is set by a reader that has a filter of rows.
-	Pruner  *predicate.Pruner
-	changes []change
+	Pruner *predicate.Pruner
+	// MayEncode, if it is set, is asked before Encode works on some runs. It may wait.
+	MayEncode func(packedBytes int) bool
+	changes   []change
 }
 
 // Follow returns the update from a cursor to the present, and keeps the table's history from now on.

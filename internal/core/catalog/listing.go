@@ -13,13 +13,15 @@ func (u Update) Encode(filter *tampv1.ListFilesRequest, replaced func(*tampv1.Sp
 	e, cells := runEncoder{folder: u.folder, builds: u.builds, listing: true, keep: keyFilter(filter), pruner: u.Pruner}, cellsOf(filter)
 	e.joining, e.minWindow, cells = u.joining, runstore.FirstPlaceIn(cells).Window, u.Widened(cells)
 	var buffer []byte
-	encode := func(packed string) []byte {
+	give := func(packed string) bool {
+		if u.MayEncode != nil && !u.MayEncode(len(packed)) {
+			return false
+		}
 		buffer = e.appendRuns(buffer[:0], runsField, packed)
-		return buffer
+		return len(buffer) == 0 && u.Pruner == nil || yield(buffer)
 	}
-	give := func(runs []byte) bool { return len(runs) == 0 && u.Pruner == nil || yield(runs) }
 	if !u.ChangesOnly {
-		u.packedIn(cells, func(packed string) bool { return give(encode(packed)) })
+		u.packedIn(cells, give)
 		return
 	}
 	for _, s := range joinSpans(u.changes) {
@@ -33,7 +35,7 @@ func (u Update) Encode(filter *tampv1.ListFilesRequest, replaced func(*tampv1.Sp
 			if run.Position > s.Last {
 				break
 			}
-			if !give(encode(run.Record)) {
+			if !give(run.Record) {
 				return
 			}
 		}

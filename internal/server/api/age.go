@@ -48,6 +48,7 @@ func LimitListings(lag time.Duration, stalls *intake.Stalls) []grpc.ServerOption
 			timer := time.AfterFunc(lag, giveUp)
 			defer timer.Stop()
 			paced := &pacedStream{ServerStream: stream, maxLag: lag, endsAt: time.Now().Add(lag), timer: timer, stalls: stalls, giveUp: giveUp}
+			paced.client = clientOf(stream.Context())
 			err := handler(service, paced)
 			// Only the readers of files expect empty parts.
 			if err == nil && info.FullMethod == tampv1.Tamp_ListFiles_FullMethodName && paced.lastBytes > 2*partBytes && !throughGateway(stream.Context()) {
@@ -78,6 +79,7 @@ type pacedStream struct {
 	timer  *time.Timer
 
 	stalls    *intake.Stalls
+	client    string
 	giveUp    func()
 	lastBytes int
 }
@@ -89,7 +91,7 @@ func (s *pacedStream) SendMsg(part any) (err error) {
 	s.timer.Reset(left)
 	queued := s.lastBytes
 	s.lastBytes = sizeOf(part)
-	s.stalls.Watch(queued+3*s.lastBytes, s.giveUp, func() { err = s.ServerStream.SendMsg(part) })
+	s.stalls.Watch(s.client, queued+3*s.lastBytes, s.giveUp, func() { err = s.ServerStream.SendMsg(part) })
 	return err
 }
 

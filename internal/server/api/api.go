@@ -49,6 +49,7 @@ type Service struct {
 	founding     sync.Mutex
 	leads        leadsHint
 	longListings listingShares
+	largeRuns    largeRuns
 	decoded      intake.Budget
 	pasts        pastCache
 	watch        watch

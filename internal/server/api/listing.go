@@ -161,6 +161,8 @@ func (s *Service) sendListing(head *tampv1.Listing, update catalog.Update, filte
 	defer func() { *buffer = w.part; partBuffers.Put(buffer) }()
 	w.part, w.err = codec.Append((*buffer)[:0], head)
 	if w.err == nil {
+		awaitRoom := s.largeRuns.roomFor(stream)
+		update.MayEncode = func(packedBytes int) bool { w.err = awaitRoom(packedBytes); return w.err == nil }
 		update.Encode(filter, w.addSpan, w.addRuns)
 	}
 	if w.release != nil {

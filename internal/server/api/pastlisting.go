@@ -72,6 +72,7 @@ func (s *Service) listAt(shard uint32, genesis *tampv1.Genesis, at time.Time, re
 	if err := s.readShard(ctx, shard, func(c *catalog.Catalog) { incarnation = c.Incarnation() }); err != nil {
 		return statusOfFault(err)
 	}
+	showLife(stream) // The store may be slow.
 	vault, chain, err := s.vault(ctx)
 	if err != nil {
 		return err

@@ -115,6 +115,11 @@ func (r *receiver) RecvMsg(request any) error {
 	return cmp.Or(err, r.refusal, statusOfFault(ctx.Err()))
 }
 
+func (r *receiver) SendMsg(answer any) error {
+	r.arrival.Sending(sizeOf(answer))
+	return r.ServerStream.SendMsg(answer)
+}
+
 func (r *receiver) admit(bytes, parts int) bool {
 	defer r.arrival.Taken(bytes)
 	if bytes > r.request.FreeBytes {

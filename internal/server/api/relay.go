@@ -18,6 +18,8 @@ import (
 const (
 	// Marks a relayed read. The receiver answers for this shard alone, and does not relay it again.
 	shardHeader = "tamp-shard"
+	// Names the client for whom it is relayed, whose shares it takes.
+	relayedForHeader = "tamp-relayed-for-bin"
 	// A replica that has sent nothing by now is passed over, unless it is the last one left.
 	replicaPatience = 400 * time.Millisecond
 )
@@ -106,12 +108,15 @@ func (r read[Resp]) relay(ctx context.Context, conn grpc.ClientConnInterface, la
 	resp := new(Resp)
 	stream, err := conn.NewStream(attempt, &grpc.StreamDesc{ServerStreams: true}, r.method, grpc.MaxCallRecvMsgSize(MaxAnswerBytes))
 	if err == nil {
-		// A failed send shows its cause in the receive.
+		// A failure shows its cause in the receive.
 		_ = stream.SendMsg(r.request)
-		err = stream.RecvMsg(resp)
+		_, _ = stream.Header()
 	}
 	if !silence.Stop() {
 		return false, status.Error(codes.Unavailable, "no replica of the shard answered this node; ask again, of any node")
+	}
+	if err == nil {
+		err = stream.RecvMsg(resp)
 	}
 	if status.Code(err) == codes.Unavailable {
 		return false, err
@@ -126,7 +131,14 @@ func (r read[Resp]) relay(ctx context.Context, conn grpc.ClientConnInterface, la
 }
 
 func markRelayed(ctx context.Context, shard uint32) context.Context {
-	return metadata.AppendToOutgoingContext(ctx, shardHeader, strconv.FormatUint(uint64(shard), 10))
+	return metadata.AppendToOutgoingContext(ctx, shardHeader, strconv.FormatUint(uint64(shard), 10), relayedForHeader, clientOf(ctx))
+}
+
+// showLife tells a node that relays a read to wait for its first message, however long that takes.
+func showLife(stream grpc.ServerStream) {
+	if relayed(stream.Context()) != "" {
+		_ = grpc.SendHeader(stream.Context(), nil) // It may have been sent.
+	}
 }
 
 func relayed(ctx context.Context) (shard string) {

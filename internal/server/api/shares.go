@@ -72,6 +72,9 @@ func ownerOf(ctx context.Context) uint64 {
 
 // clientOf names a caller by its connection or, if it came through the HTTP gateway, by its host.
 func clientOf(ctx context.Context) string {
+	if client := metadata.ValueFromIncomingContext(ctx, relayedForHeader); len(client) > 0 && access.CallerOf(ctx).Name == "" {
+		return client[0]
+	}
 	var address string
 	if p, ok := peer.FromContext(ctx); ok && p.Addr.Network() == "tcp" {
 		address = p.Addr.String()

@@ -16,6 +16,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/node/codec"
 	routes "github.com/quarrystone/tamp/internal/server/gateway/routes"
+	"github.com/quarrystone/tamp/internal/server/intake"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -45,7 +46,7 @@ func New(conn grpc.ClientConnInterface) (http.Handler, error) {
 }
 
 func ownHeaders(name string) (string, bool) {
-	return name, strings.EqualFold(name, tampv1.ClusterHeader) || strings.EqualFold(name, tampv1.ClientHeader)
+	return name, strings.EqualFold(name, tampv1.ClusterHeader) || strings.EqualFold(name, tampv1.ClientHeader) || strings.EqualFold(name, intake.RequestHeader)
 }
 
 func noHeader(string) (string, bool) { return "", false }

@@ -19,23 +19,32 @@ import (
 // gRPC puts these before each message.
 const messageHeaderBytes = 5
 
+// Requests and answers are counted apart.
+const (
+	inward = iota
+	outward
+	directions
+)
+
 var clientsMethods = "/" + tampv1.Tamp_ServiceDesc.ServiceName + "/"
 
 // Arrivals bounds the bytes that gRPC has read from clients and not yet handed over. Its flow control bounds only each
 // stream, and a connection has thousands, so requests that are never finished, or that wait, would fill any memory.
 // Past the limit, the connection that holds the most is closed.
+//
+// It likewise bounds the answers that gRPC has taken and not yet written. It takes a call's first at once, whatever its size.
 type Arrivals struct {
-	Limit int64
-	Log   *slog.Logger
+	Limit, UnsentLimit int64
+	Log                *slog.Logger
 
-	total atomic.Int64
+	total [directions]atomic.Int64
 	mu    sync.Mutex
 	conns map[*conn]struct{}
 }
 
 // Watch counts what arrives on a connection, of which nothing must have been read.
 func (a *Arrivals) Watch(c net.Conn) net.Conn {
-	watched := &conn{Conn: c, arrivals: a, read: frames{skip: len(http2.ClientPreface)}, streams: map[uint32]int64{}}
+	watched := &conn{Conn: c, arrivals: a, read: frames{skip: len(http2.ClientPreface)}, streams: map[uint32][directions]int64{}}
 	watched.burst = burst{limit: a.Limit / 2, first: map[uint32]announcement{}}
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -46,22 +55,25 @@ func (a *Arrivals) Watch(c net.Conn) net.Conn {
 	return watched
 }
 
-func (a *Arrivals) shed() {
+func (a *Arrivals) shed(way int, limit int64) {
+	if a.total[way].Load() <= limit {
+		return
+	}
 	var worst *conn
 	a.mu.Lock()
 	for c := range a.conns {
-		if worst == nil || c.held.Load() > worst.held.Load() {
+		if worst == nil || c.held[way].Load() > worst.held[way].Load() {
 			worst = c
 		}
 	}
-	if worst == nil || a.total.Load() <= a.Limit {
+	if worst == nil || a.total[way].Load() <= limit {
 		a.mu.Unlock()
 		return
 	}
-	held := worst.held.Load()
+	held := worst.held[way].Load()
 	worst.forget(true)
 	a.mu.Unlock()
-	a.Log.Warn("closing a connection whose requests hold too much memory", "client", worst.Conn.RemoteAddr(), "bytes", held)
+	a.Log.Warn("closing a connection whose "+[directions]string{"requests", "unread answers"}[way]+" hold too much memory", "client", worst.Conn.RemoteAddr(), "bytes", held)
 	go func() { _ = worst.Conn.Close() }() // TLS may wait for the client.
 }
 
@@ -72,9 +84,9 @@ type conn struct {
 	mu            sync.Mutex
 	read, written frames
 	// streams has what each open stream holds, and held is the sum.
-	streams           map[uint32]int64
+	streams           map[uint32][directions]int64
 	lastStream        uint32
-	held              atomic.Int64
+	held              [directions]atomic.Int64
 	forgotten, closed bool
 	burst
 }
@@ -90,9 +102,7 @@ func (c *conn) Read(p []byte) (int, error) {
 	if closed {
 		return 0, net.ErrClosed
 	}
-	if c.arrivals.total.Load() > c.arrivals.Limit {
-		c.arrivals.shed()
-	}
+	c.arrivals.shed(inward, c.arrivals.Limit)
 	return n, err
 }
 
@@ -112,9 +122,9 @@ func (c *conn) arrived(frame http2.FrameHeader, payload []byte) {
 		if _, open := c.streams[frame.StreamID]; c.first[frame.StreamID].refused || !open && c.refusing {
 			c.wasted += int64(len(payload))
 		}
-		c.add(frame.StreamID, int64(len(payload)))
+		c.add(inward, frame.StreamID, int64(len(payload)))
 	case frame.Type == http2.FrameHeaders && frame.StreamID > c.lastStream:
-		c.lastStream, c.streams[frame.StreamID] = frame.StreamID, 0
+		c.lastStream, c.streams[frame.StreamID] = frame.StreamID, [directions]int64{}
 		c.first[frame.StreamID] = announcement{}
 	case frame.Type == http2.FrameRSTStream:
 		c.end(frame.StreamID)
@@ -122,24 +132,29 @@ func (c *conn) arrived(frame http2.FrameHeader, payload []byte) {
 	c.hear(frame, payload)
 }
 
-func (c *conn) leaving(frame http2.FrameHeader, _ []byte) {
-	if frame.Type == http2.FrameRSTStream || frame.Type == http2.FrameHeaders && frame.Flags.Has(http2.FlagHeadersEndStream) {
+func (c *conn) leaving(frame http2.FrameHeader, payload []byte) {
+	if frame.Type == http2.FrameData {
+		c.add(outward, frame.StreamID, -int64(len(payload)))
+	} else if frame.Type == http2.FrameRSTStream || frame.Type == http2.FrameHeaders && frame.Flags.Has(http2.FlagHeadersEndStream) {
 		c.end(frame.StreamID)
 	}
 }
 
-func (c *conn) add(stream uint32, bytes int64) {
-	if held, open := c.streams[stream]; open {
-		bytes = max(bytes, -held)
-		c.streams[stream] += bytes
-		c.held.Add(bytes)
-		c.arrivals.total.Add(bytes)
+func (c *conn) add(way int, stream uint32, bytes int64) {
+	if held, open := c.streams[stream]; open && bytes != 0 {
+		bytes = max(bytes, -held[way])
+		held[way] += bytes
+		c.streams[stream] = held
+		c.held[way].Add(bytes)
+		c.arrivals.total[way].Add(bytes)
 	}
 }
 
 // end follows gRPC, which drops what a stream holds at its end, and what comes for it later.
 func (c *conn) end(stream uint32) {
-	c.add(stream, -c.streams[stream])
+	for way, held := range c.streams[stream] {
+		c.add(way, stream, -held)
+	}
 	delete(c.streams, stream)
 	c.drop(stream)
 }
@@ -149,7 +164,9 @@ func (c *conn) forget(closed bool) {
 	delete(c.arrivals.conns, c)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.arrivals.total.Add(-c.held.Swap(0))
+	for way := range directions {
+		c.arrivals.total[way].Add(-c.held[way].Swap(0))
+	}
 	for stream := range c.first {
 		c.drop(stream)
 	}
@@ -217,8 +234,18 @@ func (a Arrival) Taken(bytes int) {
 	if a.conn != nil {
 		a.conn.mu.Lock()
 		defer a.conn.mu.Unlock()
-		a.conn.add(a.stream, -int64(bytes+messageHeaderBytes))
+		a.conn.add(inward, a.stream, -int64(bytes+messageHeaderBytes))
 		a.conn.drop(a.stream)
 		a.conn.refusing, a.conn.wasted = false, 0
+	}
+}
+
+// Sending says that gRPC is about to be given an answer of this size.
+func (a Arrival) Sending(bytes int) {
+	if a.conn != nil {
+		a.conn.mu.Lock()
+		a.conn.add(outward, a.stream, int64(bytes+messageHeaderBytes))
+		a.conn.mu.Unlock()
+		a.conn.arrivals.shed(outward, a.conn.arrivals.UnsentLimit)
 	}
 }

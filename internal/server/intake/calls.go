@@ -11,6 +11,9 @@ const (
 	minCalls  = 4096
 )
 
+// RequestHeader tells a call which HTTP request it serves.
+const RequestHeader = "tamp-http-request"
+
 // Calls divides the limit on a node's open calls and sessions. Each caller may have as many as remain free.
 type Calls struct {
 	limit int

@@ -75,8 +75,8 @@ func TestAStreamCountsUntilEitherSideEndsIt(t *testing.T) {
 	client, server := http2.NewFramer(sent, nil), http2.NewFramer(watched, nil)
 	expect := func(want int64) {
 		t.Helper()
-		if _, err := io.ReadAll(watched); err != nil || arrivals.total.Load() != want {
-			t.Fatalf("%d bytes are counted, want %d: %v", arrivals.total.Load(), want, err)
+		if _, err := io.ReadAll(watched); err != nil || arrivals.total[inward].Load() != want {
+			t.Fatalf("%d bytes are counted, want %d: %v", arrivals.total[inward].Load(), want, err)
 		}
 	}
 	for _, id := range []uint32{1, 3, 5} {
@@ -112,16 +112,16 @@ func TestOnlyMessagesThatAreNotTakenCountAgainstAConnection(t *testing.T) {
 	served, _ := open(900)
 	served.Taken(900)
 	hog, err := open(800)
-	if err != nil || arrivals.total.Load() != 805 {
-		t.Fatalf("%d bytes are counted: %v", arrivals.total.Load(), err)
+	if err != nil || arrivals.total[inward].Load() != 805 {
+		t.Fatalf("%d bytes are counted: %v", arrivals.total[inward].Load(), err)
 	}
 	modest, err := open(300)
 	if err != nil || !hog.conn.closed || served.conn.closed {
 		t.Errorf("the wrong connection was closed: %v", err)
 	}
 	_ = http2.NewFramer(modest.conn, nil).WriteHeaders(http2.HeadersFrameParam{StreamID: 1, EndStream: true})
-	if arrivals.total.Load() != 0 {
-		t.Errorf("%d bytes are counted with no request open", arrivals.total.Load())
+	if arrivals.total[inward].Load() != 0 {
+		t.Errorf("%d bytes are counted with no request open", arrivals.total[inward].Load())
 	}
 }
 
@@ -146,8 +146,8 @@ func TestAMembersConnectionIsNeverClosedForWhatItHasSent(t *testing.T) {
 			_, err := io.ReadAll(watched)
 			return err
 		})
-		if !errors.Is(err, want) || arrivals.total.Load() != 0 {
-			t.Errorf("%s ended with %v, and %d bytes are counted", method, err, arrivals.total.Load())
+		if !errors.Is(err, want) || arrivals.total[inward].Load() != 0 {
+			t.Errorf("%s ended with %v, and %d bytes are counted", method, err, arrivals.total[inward].Load())
 		}
 	}
 }
