@@ -22,8 +22,7 @@ func (h *shardHost) load(boot replica.Boot) (replica.Boot, error) {
 	if errors.Is(err, logstore.ErrCorrupt) && boot.State != nil && h.hasStore() {
 		err = fmt.Errorf("%w: %w", shard.ErrSnapshotDamaged, err)
 	}
-	_, unreadable := errors.AsType[pager.ReadError](err)
-	if !errors.Is(err, logstore.ErrCorrupt) && !errors.Is(err, segment.ErrDamaged) && !unreadable {
+	if !errors.Is(err, logstore.ErrCorrupt) && !errors.Is(err, segment.ErrDamaged) && !isUnreadable(err) {
 		return boot, err
 	}
 	if h.mendable() && shard.BootStateless(&boot, err) {
@@ -45,6 +44,11 @@ func (h *shardHost) load(boot replica.Boot) (replica.Boot, error) {
 	}
 	h.logger.Error("the shard's snapshot is damaged; it is set aside, and the shard recovers from its other replicas", "cause", err, "aside", aside)
 	return replica.Boot{Marker: boot.Marker}, nil
+}
+
+func isUnreadable(err error) bool {
+	_, is := errors.AsType[pager.ReadError](err)
+	return is
 }
 
 func (h *shardHost) loadSnapshot(boot *replica.Boot) (err error) {
@@ -102,8 +106,12 @@ func (h *shardHost) SaveSnapshot(file uint64, state io.WriterTo) {
 	h.inBackground(func() {
 		start := time.Now()
 		size, err := h.save(file, state)
-		for err != nil && h.ctx.Err() == nil && h.outlast("save a snapshot", err) {
+		for err != nil && h.ctx.Err() == nil && !isUnreadable(err) && h.outlast("save a snapshot", err) {
 			size, err = h.save(file, state)
+		}
+		if isUnreadable(err) { // The replica hears of the damage meanwhile, and is mended.
+			time.Sleep(tendEvery)
+			h.mailbox.post(func(now time.Duration) { h.shard.Replica().SnapshotFailed(now, file) })
 		}
 		if err != nil || h.ctx.Err() != nil {
 			return

@@ -115,7 +115,7 @@ func (n *Node) keepReserves(m *member) {
 	}
 }
 
-// isMemoryTight starts early while the store is out of reach, since each shard must then remember up to 16 MiB of ingests.
+// isMemoryTight starts early while the store is out of reach, since the entries that wait for it then pile up.
 // It lasts until well below its start, or what was given back would at once be taken again.
 func isMemoryTight(memory gauge, was, shipsLate bool) bool {
 	from := memory.warn

@@ -14,6 +14,8 @@ The node also died below the use at which it refuses ingests, since that limit c
 
 **Fix.** All of those, and a node plans for up to 256 MiB less than its `RLIMIT_DATA`.
 
-**What remains.** Each shard keeps up to 16 MiB of unsettled ingests in memory. They are replicated state, and fewer would leave less to salvage. So a node that is small for its shards makes ingests wait until the store is back. Moving them to the disk would end that.
+Each shard still kept up to 16 MiB of unsettled ingests in memory. They are replicated state, and fewer would leave less to salvage. So after 10 s without a settled link, a replica now moves those beyond its budget to files of its own. No checkpoint names those, so no format changed.
 
-**Tests.** `TestAShortageOfMemoryDropsTheEntriesThatWait`, `TestKnownBugUnsettledIngestsIgnoreTheCatalogsBudget`.
+**Cost.** Snapshots still have the ingests whole, so a start reads them into memory for its first 10 s.
+
+**Tests.** `TestAShortageOfMemoryDropsTheEntriesThatWait`, `TestUnsettledIngestsKeepWithinTheCatalogsBudget`.

@@ -21,8 +21,11 @@ const (
 // An ingestLog holds ingests by rising count, marshalled as a wire.Unsettled has them. Every ingest joins it, and only a
 // takeover reads any, so they are not worth an object each. Bytes that are written never change.
 type ingestLog struct {
-	chunks []ingestChunk
-	bytes  int
+	// These come before the chunks, and the sum has taken their bytes.
+	spilled    []spilledIngests
+	spilledSum xxhash.Digest
+	chunks     []ingestChunk
+	bytes      int
 }
 
 type ingestChunk struct {
@@ -46,6 +49,7 @@ func (l *ingestLog) add(in *wire.Ingest) {
 
 // dropThrough forgets the ingests up to a count.
 func (l *ingestLog) dropThrough(count uint64) {
+	l.unspill(count)
 	for len(l.chunks) > 0 && l.chunks[0].lastCount <= count {
 		l.bytes -= len(l.chunks[0].data)
 		l.chunks[0], l.chunks = ingestChunk{}, l.chunks[1:]
@@ -61,15 +65,12 @@ func (l *ingestLog) dropThrough(count uint64) {
 	}
 }
 
-func (l *ingestLog) digest() uint64 {
-	d := xxhash.New()
-	for _, chunk := range l.chunks {
-		_, _ = d.Write(chunk.data) // It cannot fail.
-	}
-	return d.Sum64()
-}
+func (l *ingestLog) digest() uint64 { return l.sum().Sum64() }
 
 func (l *ingestLog) unpacked() (all ingestList) {
+	for _, s := range l.spilled {
+		all = append(all, unpackIngests(s.Read())...)
+	}
 	for _, chunk := range l.chunks {
 		all = append(all, unpackIngests(chunk.data)...)
 	}
@@ -99,7 +100,7 @@ type savedIngests struct {
 }
 
 func (l *ingestLog) savedWith(rest *wire.Unsettled) savedIngests {
-	return savedIngests{ingestLog{slices.Clone(l.chunks), l.bytes}, rest}
+	return savedIngests{ingestLog{l.spilled, l.spilledSum, slices.Clone(l.chunks), l.bytes}, rest}
 }
 
 func (s savedIngests) SizeVT() int { return s.bytes + s.rest.SizeVT() }
@@ -116,12 +117,19 @@ func (s savedIngests) MarshalToSizedBufferVT(b []byte) (int, error) {
 		n += len(chunk.data)
 		copy(b[len(b)-n:], chunk.data)
 	}
+	for _, spill := range slices.Backward(s.spilled) {
+		n += int(spill.Bytes)
+		copy(b[len(b)-n:], spill.Read())
+	}
 	return n, err
 }
 
 // write is w.message without a copy of the whole.
 func (s savedIngests) write(w *snapshotWriter) {
 	w.length(s.SizeVT())
+	for _, spill := range s.spilled {
+		w.count(w.out.Write(spill.Read()))
+	}
 	for _, chunk := range s.chunks {
 		w.count(w.out.Write(chunk.data))
 	}

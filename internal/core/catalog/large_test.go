@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
-	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -60,17 +59,32 @@ func TestALongConditionIsJudgedInSteps(t *testing.T) {
 	}
 }
 
-func TestKnownBugUnsettledIngestsIgnoreTheCatalogsBudget(t *testing.T) {
+func TestUnsettledIngestsKeepWithinTheCatalogsBudget(t *testing.T) {
 	const budget = 256 << 10
-	r := onDisk(t, New(0, 1, &tampv1.Settings{Store: &tampv1.Store{Endpoint: "http://store.invalid"}}))
-	applyLines(t, r.Catalog, `create_table {spec {name: "t" format: "f"}}`)
-	if r.Apply(ingestOf(r.Catalog, 30, 10, 4000)); r.Table("t").size.files != 300 {
-		t.Fatal("the ingest was not committed")
+	settings := &tampv1.Settings{Store: &tampv1.Store{Endpoint: "http://store.invalid"}}
+	spilling, plain := &backedUp{Catalog: onDisk(t, New(0, 1, settings)).Catalog}, &backedUp{Catalog: New(0, 1, settings)}
+	onBoth := func(step func(c *backedUp)) {
+		t.Helper()
+		step(spilling)
+		step(plain)
+		spilling.SpillIngests(budget)
+		got, want := &unsettled.of(spilling.Catalog).ingests, &unsettled.of(plain.Catalog).ingests
+		if held := got.bytes - int(spilling.SpilledBytes()); held > budget || len(got.chunks) > 1 {
+			t.Fatalf("they keep %d bytes in memory", held)
+		}
+		if spilling.Digest() != plain.Digest() || reloaded(t, spilling.Catalog).Digest() != plain.Digest() || len(got.unpacked()) != len(want.unpacked()) {
+			t.Fatal("it shows in the replicated state")
+		}
 	}
-	r.ShedAtOnce(budget)
-	var wrong error
-	if held := unsettled.of(r.Catalog).ingests.bytes; held > budget {
-		wrong = fmt.Errorf("they keep %d bytes in memory", held)
+	ingest := func(c *backedUp) { c.Apply(ingestOf(c.Catalog, 10, 10, 4000)) }
+	onBoth(func(c *backedUp) { applyLines(t, c.Catalog, `create_table {spec {name: "t" format: "f"}}`) })
+	onBoth(ingest)
+	onBoth(func(c *backedUp) { ingest(c); c.do(c.cutNext()); ingest(c) })
+	onBoth(func(c *backedUp) { c.Apply(ingestOf(c.Catalog, 1, 1, 0)) })
+	if onBoth(func(c *backedUp) { c.settle() }); spilling.SpilledBytes() == 0 {
+		t.Error("nothing is on the disk")
 	}
-	known.Bug(t, wrong)
+	if onBoth((*backedUp).ship); spilling.SpilledBytes() != 0 {
+		t.Error("settled ingests are on the disk")
+	}
 }

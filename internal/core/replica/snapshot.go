@@ -111,6 +111,12 @@ func (r *Replica) SnapshotSaved(_ time.Duration, file, bytes uint64) {
 	r.truncate()
 }
 
+// SnapshotFailed ends a SaveSnapshot whose state could not be read.
+func (r *Replica) SnapshotFailed(now time.Duration, file uint64) {
+	r.snapshots.unwanted = true
+	r.SnapshotSaved(now, file, 0)
+}
+
 // retireSnapshot precedes a change of the log's snapshot. The old file goes once the disk names the new.
 func (r *Replica) retireSnapshot() {
 	r.disk.dirty = true

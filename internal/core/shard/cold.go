@@ -43,12 +43,14 @@ func (l *leader) take(r request) {
 	}
 }
 
-func isReplacement(packed string) bool {
-	var result wire.Result
+func isReplacement(packed string) bool { return unpacked(packed).Rare.GetReplace() != nil }
+
+// unpacked is empty for a request that is no result.
+func unpacked(packed string) (result wire.Result) {
 	if packed != "" {
 		result.Unpack(packed)
 	}
-	return result.Rare.GetReplace() != nil
+	return result
 }
 
 // takeReplacement tries one only if it is first in its queue, and the budget allows.

@@ -16,6 +16,8 @@ const (
 	sweepEvery = 15 * time.Second
 	// Items that lie side by side are read by one Load, up to this many.
 	itemsPerLoad = 8
+	// A shard that has ingests settles a link sooner than this, unless the store is down.
+	outageAfter = 10 * time.Second
 )
 
 // paging is a replica's part in keeping its catalog on disk.
@@ -26,6 +28,9 @@ type paging struct {
 	failed []func()
 	// The entries that had been applied when the budget was last checked.
 	checked uint64
+	// The last settled link, and since when it is.
+	settled   uint64
+	settledAt time.Duration
 	// From SetTightDisk.
 	tightFileBytes uint64
 	cleansHarder   bool
@@ -72,6 +77,17 @@ func (s *Shard) tickPaging() {
 		s.catalog.ShedIdle()
 	}
 	s.catalog.KeepWithin(p.budget)
+	s.spillInAnOutage()
+}
+
+// spillInAnOutage leaves alone the ingests that the next link will soon settle.
+func (s *Shard) spillInAnOutage() {
+	p := &s.paging
+	if settled := s.catalog.Chain().GetSettled(); settled != p.settled {
+		p.settled, p.settledAt = settled, s.now
+	} else if s.now-p.settledAt >= outageAfter {
+		s.catalog.SpillIngests(p.budget)
+	}
 }
 
 // page ends each step of the shard. It reports whether there is more to do at once.

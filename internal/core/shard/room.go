@@ -28,6 +28,7 @@ func (s *Shard) paceTidying() {
 			s.replica.SaveSnapshotIfDropped()
 		}
 		stored, live := s.catalog.Pager().Writer().Bytes()
+		stored, live = stored+s.catalog.SpilledBytes(), live+s.catalog.SpilledBytes()
 		if p.tightFileBytes > stored+reclaimFromBytes {
 			p.cleansHarder = false
 			if s.replica.SaveSnapshotIfDropped(); s.now-p.sweptAt >= tightSweepEvery {

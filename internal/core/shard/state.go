@@ -157,7 +157,7 @@ func (s *State) Segments() *segment.Set {
 
 // SetDamaged says which of the store's segments cannot be read. The replica copies another's state if it needs any of them.
 func (s *Shard) SetDamaged(ids []segment.ID) {
-	needed := s.old == nil && slices.ContainsFunc(ids, s.catalog.Pager().Writer().Needs)
+	needed := s.old == nil && slices.ContainsFunc(ids, s.catalog.Needs)
 	if s.replica.SetDamaged(needed); len(ids) > 0 && !needed {
 		s.replica.SaveSnapshotSoon() // The last one may still need them.
 	}

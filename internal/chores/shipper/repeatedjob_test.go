@@ -1,0 +1,37 @@
+package shipper_test
+
+import (
+	"testing"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+func TestAJobsRepeatedResultDoesNotWaitForAnIngestsLink(t *testing.T) {
+	inCluster(t, onebox.Options{}, func(c onebox.Table) {
+		c.Ingest(2)
+		job := &tampv1.Job{}
+		c.Look(c.Shard, func(state *catalog.Catalog) {
+			state.Table(c.Name).Image().List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool { job.Inputs = append(job.Inputs, run); return true })
+		})
+		var result wire.Result
+		result.Unpack(c.BeginMerge().Commit.GetResult())
+		result.InputsHash = job.InputsHash()
+		commit := &wire.Command{Op: &wire.Command_Result{Result: string(wire.AppendResult(nil, &result))}}
+		ingest := c.Upload(c.Do(c.BeginIngest()), 1)
+		c.Stop()
+		c.Store.Before(noWrites)
+		c = c.Image().Start(c.T).Table("t")
+		c.Ingest(1)
+		if c.Ask(ingest.Commit) != nil || c.Ask(ingest.Commit) != nil {
+			c.T.Fatal("an ingest from before the power cut was answered with no link")
+		}
+		for _, want := range []tampv1.VerdictKind{tampv1.VerdictKind_VERDICT_KIND_COMMITTED, tampv1.VerdictKind_VERDICT_KIND_ALREADY_COMMITTED} {
+			if got := c.Ask(commit); got.GetVerdict().GetKind() != want {
+				c.T.Errorf("the job's result heard %v, want %v", got, want)
+			}
+		}
+	})
+}
