@@ -19,7 +19,7 @@ func TestAJobsRepeatedResultDoesNotWaitForAnIngestsLink(t *testing.T) {
 		var result wire.Result
 		result.Unpack(c.BeginMerge().Commit.GetResult())
 		result.InputsHash = job.InputsHash()
-		commit := &wire.Command{Op: &wire.Command_Result{Result: string(wire.AppendResult(nil, &result))}}
+		commit := &wire.Command{Op: &wire.Command_Result{Result: string(wire.AppendResult(nil, &result)) + result.Runs}}
 		ingest := c.Upload(c.Do(c.BeginIngest()), 1)
 		c.Stop()
 		c.Store.Before(noWrites)
