@@ -110,3 +110,26 @@ func TestANodeWaitsForRoomForACopy(t *testing.T) {
 	full.Store(false)
 	c.checkFiles(n, 1)
 }
+
+func TestAnOverrideGoesOnFromTheLongestLogThoughItsCatalogIsDamaged(t *testing.T) {
+	c := emptyCluster(t, 3, 1, 3).found()
+	c.needMarkers()
+	longest, shorter := c.nodes[0], c.nodes[1]
+	c.write(longest, 1)
+	c.importFiles(longest, 0)
+	c.saveImports(longest)
+	c.saveImports(shorter)
+	c.crash(shorter)
+	c.importFiles(longest, 1)
+	c.crash(c.nodes...)
+	for _, path := range c.pieces(longest) {
+		must(t, os.Remove(path))
+	}
+	c.reboot(longest)
+	c.reboot(shorter)
+	c.start(longest, shorter)
+	c.eventually("an override is possible", func() bool { return shorter.PreviewOverride(t.Context(), func(*catalog.Catalog) {}) == nil })
+	must(t, shorter.Override(t.Context()))
+	c.checkFiles(shorter, 2)
+	c.checkFiles(longest, 2)
+}

@@ -18,6 +18,7 @@ import (
 
 // security is what a node with secrets adds to its servers. The zero value adds nothing.
 type security struct {
+	secrets *access.Secrets
 	tls     *tls.Config
 	keyring *access.Keyring
 }
@@ -26,7 +27,7 @@ func newSecurity(secrets *access.Secrets, source access.Source, log *slog.Logger
 	if secrets == nil {
 		return security{}
 	}
-	return security{tls: secrets.ServerTLS(), keyring: access.NewKeyring(secrets, source, log)}
+	return security{secrets: secrets, tls: secrets.ServerTLS(), keyring: access.NewKeyring(secrets, source, log)}
 }
 
 func (s security) run(ctx context.Context) {
@@ -64,7 +65,10 @@ func (s security) accept(conn net.Conn) (_ net.Conn, member bool, err error) {
 		}
 		return nil, false, err
 	}
-	return secured, access.IsMember(secured.ConnectionState()), conn.SetDeadline(time.Time{})
+	if state := secured.ConnectionState(); access.IsMember(state) {
+		return s.secrets.WhileTrusted(secured, state), true, conn.SetDeadline(time.Time{})
+	}
+	return secured, false, conn.SetDeadline(time.Time{})
 }
 
 func certificateOf(secrets *access.Secrets) func() api.Certificate {

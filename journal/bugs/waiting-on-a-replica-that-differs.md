@@ -9,7 +9,7 @@ With the sound member down and the third far behind, the wrong one was elected, 
 **Fix.** A replica that has refused copies for 5 s treats its state as damaged. So it copies a sound peer's, or rebuilds it from the chain and its own log. It then gives copies, though it is still named, since only a majority can log otherwise.
 Giving out the wrong state after a wait was rejected: that turns a stall into wrong answers. Mending at once would erase the evidence of every such fault before an operator saw it.
 
-**Cost.** In that case status stops naming the member, whose memory may still be faulty. Without a store, or while it is down, the shard waits as before.
+**Cost.** In that case status stops naming the member, whose memory may still be faulty. Without a store, or while it is down, the shard waits as before (`TestKnownBugAReplicaThatDiffersAndMustLeadWaitsForTheStore`). The entries that the third lacks are then on no disk in reach, and the wrong member's snapshot may be wrong too, so no safe source is left.
 
 **Tests.** `TestAReplicaThatDiffersAndMustLeadIsRebuiltFromTheChain`, `TestAReplicaThatDiffersMendsItselfOnlyIfItIsAskedAgainAndAgain`. No test moves a seat away from such a member.
 
@@ -18,9 +18,9 @@ Giving out the wrong state after a wait was rejected: that turns a stall into wr
 After a failed copy the census asked again, and took the longest log. In a busy shard that was the latest reply, which was the failed donor's.
 
 **Fix.** The first whole census already says how much log is enough, so any sound disk that has since reached that may be the donor. That ends if any member begins a new generation, and never applies to an override.
-An override's preview also failed each time on one damaged donor. It now tries the others that have the same log. If only the damaged one has the best log, it still fails, since another would lose more.
+An override's preview also failed each time on one damaged donor. It now tries the others that have the same log. If only the damaged one has the best log, another would lose more. So a replica whose census waits now mends itself too, from a peer's earlier state or the store, under its own log. It could not before, since mending needed Raft to run.
 
-**Tests.** `TestADonorThatRefusesIsPassedOverThoughItsLogIsTheLongest`, `TestAnOverrideTurnsToAnotherDonorWithTheSameLog`.
+**Tests.** `TestADonorThatRefusesIsPassedOverThoughItsLogIsTheLongest`, `TestAnOverrideTurnsToAnotherDonorWithTheSameLog`, `TestAnOverrideGoesOnFromTheLongestLogThoughItsCatalogIsDamaged`.
 
 ## A replay that chased the chain
 

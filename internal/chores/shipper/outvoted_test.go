@@ -12,16 +12,7 @@ import (
 // The third can catch up only from its leader, whose state is wrong.
 func TestAReplicaThatDiffersAndMustLeadIsRebuiltFromTheChain(t *testing.T) {
 	inCluster(t, threeMembers, func(c onebox.Table) {
-		sound := c.Leader(0)
-		wrong, behind := sound%3+1, (sound+1)%3+1
-		c.Crash(behind)
-		files := c.Ingest(20)
-		time.Sleep(10 * time.Second)
-		damage(c, wrong)
-		time.Sleep(time.Minute)
-		wantNamed(c, wrong)
-		c.Crash(sound)
-		c.Resume(behind)
+		behind, files := leaveOnlyAWrongLeader(c)
 		time.Sleep(time.Minute)
 
 		var served bool
@@ -38,4 +29,19 @@ func TestAReplicaThatDiffersAndMustLeadIsRebuiltFromTheChain(t *testing.T) {
 		wantNamed(c)
 		wantRestorable(c, files...)
 	})
+}
+
+// leaveOnlyAWrongLeader stops the sound member, and resumes one that is far behind.
+func leaveOnlyAWrongLeader(c onebox.Table) (behind uint64, files []string) {
+	sound := c.Leader(0)
+	wrong, behind := sound%3+1, (sound+1)%3+1
+	c.Crash(behind)
+	files = c.Ingest(20)
+	time.Sleep(10 * time.Second)
+	damage(c, wrong)
+	time.Sleep(time.Minute)
+	wantNamed(c, wrong)
+	c.Crash(sound)
+	c.Resume(behind)
+	return behind, files
 }

@@ -90,6 +90,7 @@ func (r *Replica) takeLateGrant(m *wire.SeatReply) {
 	if recovery.SameGeneration(r.vouchedPredecessor(), m.GetRequest().GetPredecessor()) {
 		outsiders := r.handover.outsiders
 		r.census = nil
+		r.dropFetch()
 		r.beginArrival()
 		r.handover.request, r.handover.outsiders = request, outsiders
 	}

@@ -91,9 +91,14 @@ func (r *Replica) tickMend() {
 	case r.handover.tenure == wire.Tenure_TENURE_ARRIVING:
 		r.replaceLog(nil, nil) // It has promised nothing, and copies the holder's again.
 		r.handover.caughtUp = false
-	case r.raft != nil:
+	case r.keepsOwnLog():
 		r.askForOffer()
 	}
+}
+
+// keepsOwnLog reports whether a state may be put under the log. A census that waits may end in an override, which then needs that.
+func (r *Replica) keepsOwnLog() bool {
+	return r.raft != nil || r.censusWaits() && r.handover.tenure == wire.Tenure_TENURE_HOLDING && r.ticks >= r.mending.soundAt+rebuildAfterTicks
 }
 
 func (r *Replica) askForOffer() {
@@ -114,7 +119,7 @@ func (r *Replica) receiveMendOffer(p *peer, m *wire.Fetched) bool {
 	} else {
 		p.couldNotMendAt = r.ticks
 	}
-	if useful && r.mending.damaged && r.snapshots.fetch == nil && r.raft != nil && !r.leads() {
+	if useful && r.mending.damaged && r.snapshots.fetch == nil && r.keepsOwnLog() && !r.leads() {
 		r.fetchSnapshot(p, m.GetOffer())
 	}
 	return true
@@ -123,7 +128,7 @@ func (r *Replica) receiveMendOffer(p *peer, m *wire.Fetched) bool {
 // mendWithFetched puts a copy that has arrived under the log, if that has its last entry. A later one is Raft's to install.
 func (r *Replica) mendWithFetched() {
 	f := r.snapshots.fetch
-	if f == nil || !r.mending.damaged || r.raft == nil || r.leads() || recovery.Timeline(f.term) != recovery.Timeline(r.log.term) {
+	if f == nil || !r.mending.damaged || !r.keepsOwnLog() || r.leads() || recovery.Timeline(f.term) != recovery.Timeline(r.log.term) {
 		return
 	}
 	at := recovery.PositionOf(f.snapshot)
@@ -140,6 +145,8 @@ func (r *Replica) mendWithFetched() {
 	r.restartMachine(f.snapshot, f.state)
 	if at.Index > r.log.commit {
 		r.log.commit = at.Index // The donor has applied it.
-		r.startRaft()
+		if r.raft != nil {
+			r.startRaft()
+		}
 	}
 }

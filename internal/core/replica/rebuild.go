@@ -80,7 +80,7 @@ func (r *Replica) SinceSnapshot(place *wire.Snapshot) (file uint64, entries func
 func (r *Replica) Place() *wire.Snapshot { return r.place() }
 
 func (r *Replica) mayMend() bool {
-	return r.mending.damaged && r.raft != nil && r.copying == nil && r.snapshots.fetch == nil && r.handover.tenure == wire.Tenure_TENURE_HOLDING
+	return r.mending.damaged && r.keepsOwnLog() && r.copying == nil && r.snapshots.fetch == nil && r.handover.tenure == wire.Tenure_TENURE_HOLDING
 }
 
 // Rebuilt is like SnapshotFetched. For a failure it gets the cause.

@@ -218,6 +218,7 @@ func (r *Replica) receiveStanding(from *peer, s *wire.Standing) {
 
 func (r *Replica) copyIfProven() {
 	if proof, ok := r.census.Proof(); ok && r.copying == nil {
+		r.dropFetch() // It was for a mend.
 		r.beginCopy(r.peer(proof.Donor), proof)
 	}
 }

@@ -69,6 +69,7 @@ func (s *Secrets) reload(sum digest, log *slog.Logger) {
 		defer old.rootValid.end(errRootReplaced)
 	}
 	s.keys.Store(next)
+	s.closeDistrusted()
 	s.trouble.Store(nil)
 	expiry, _ := s.Expiry()
 	log.Info("loaded new secrets", "valid_until", expiry)

@@ -37,10 +37,11 @@ const (
 
 // Secrets are a node's keys, as its folder last had them.
 type Secrets struct {
-	dir       string
-	keys      atomic.Pointer[keys]
-	trouble   atomic.Pointer[string]
-	reloading sync.Mutex
+	dir         string
+	keys        atomic.Pointer[keys]
+	trouble     atomic.Pointer[string]
+	reloading   sync.Mutex
+	memberConns sync.Map // Its keys are the open *memberConn.
 }
 
 // keys are one reading of the folder.
@@ -182,5 +183,5 @@ func IsMember(state tls.ConnectionState) bool {
 
 // DialMembers makes both ends of a connection prove membership.
 func (s *Secrets) DialMembers() grpc.DialOption {
-	return grpc.WithTransportCredentials(secret.DialWith(func() *tls.Config { return s.keys.Load().members }))
+	return grpc.WithTransportCredentials(memberDialer{secret.DialWith(func() *tls.Config { return s.keys.Load().members }), s})
 }
