@@ -27,3 +27,17 @@ In a trial on three replicas in one process, a follower took a digest for a read
 That log was at rest, so the verdict was already known. In a busy shard the others must take a digest at the same place, which is a logged entry and a pass over every lease for each batch of reads.
 It narrows the window and cannot close it: an answer is built in one machine's memory after any check. Only a client that compares two members' answers would be safe.
 `TestKnownBugADamagedReplicaAnswersUntilItIsCompared`.
+
+## Checking a table against its own digest (kept)
+
+A read of one table now hashes its header again, unless an entry has changed it since the last digest. If the two differ, the caller is sent to another node.
+So a quiet table no longer waits for its turn among thousands. That costs a hash of the header, with its format's options, for each read.
+`TestAFlippedBitInAQuietTableShowsBeforeAnyComparison`.
+
+It does not cover a table that has changed in the last seconds, or what is no table's.
+
+## Why no check on the server can close it
+
+Take any such check, and the last step of it that reads the answer. The answer then still lies in that machine's memory, until it is written to the socket. A bit that flips there gives a client
+what a sound replica would send from another history, and nothing that the server does later reads it. A sum that travels with the answer only moves that step to where the sum is taken.
+A proof from state that a majority has signed, or a second member's answer, would do, but every client would have to check it, plain HTTP ones too.

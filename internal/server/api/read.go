@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/intact"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -213,12 +214,15 @@ func (s *Service) withTable(ctx context.Context, shard uint32, name string, f fu
 		return badRequest(err)
 	}
 	var refusal *wire.Outcome
+	var damage error
 	err := s.readShard(ctx, shard, func(c *catalog.Catalog) {
 		t := c.Table(name)
 		switch refusal = cmp.Or(c.RefuseRead(), c.RefuseIfStale()); {
 		case refusal != nil:
 		case t == nil:
 			refusal = wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table %q", name)
+		case c.HasChangedInMemory(t):
+			damage = status.Error(codes.Unavailable, "ask another node: "+intact.Complaint("this one's records of the table"))
 		default:
 			f(c, t)
 		}
@@ -226,5 +230,5 @@ func (s *Service) withTable(ctx context.Context, shard uint32, name string, f fu
 	if err == nil && refusal != nil {
 		return statusOfRefusal(refusal.GetRefusal())
 	}
-	return statusOfFault(err)
+	return cmp.Or(statusOfFault(err), damage)
 }
