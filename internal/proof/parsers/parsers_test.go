@@ -1,0 +1,113 @@
+// Package parsers fuzzes the parsers of users' text for the memory that they take. Each package's own fuzz tests check what they return.
+package parsers
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"runtime"
+	"strings"
+	"testing"
+
+	"google.golang.org/grpc"
+
+	"github.com/quarrystone/tamp/format/parquet"
+	"github.com/quarrystone/tamp/internal/chores/backup"
+	"github.com/quarrystone/tamp/internal/columns"
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/predicate"
+	"github.com/quarrystone/tamp/internal/iceberg/metadata"
+	"github.com/quarrystone/tamp/internal/server/gateway"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A parser may allocate so much, and so much more for each byte of its text.
+const baseBytes, bytesPerByte = 16 << 20, 1000
+
+type noNode struct{}
+
+func (noNode) Invoke(context.Context, string, any, any, ...grpc.CallOption) error {
+	return errors.ErrUnsupported
+}
+
+func (noNode) NewStream(context.Context, *grpc.StreamDesc, string, ...grpc.CallOption) (grpc.ClientStream, error) {
+	return nil, errors.ErrUnsupported
+}
+
+func bindFilter(text string) {
+	p, err := predicate.Parse(text)
+	for kind := predicate.Kind(1); err == nil && kind <= 8; kind++ {
+		_, _ = predicate.Bind(p, func(string) (predicate.Column, error) { return predicate.Column{Type: predicate.Type{Kind: kind}}, nil })
+	}
+}
+
+// findKey takes a column's type, a colon, and a key.
+func findKey(text string) {
+	kind, key, _ := strings.Cut(text, ":")
+	spec := &tampv1.TableSpec{Format: "parquet", FormatOptions: `{"sort_by":["k"],"columns":{"k":"` + kind + `"}}`}
+	_, _ = parquet.KeyRange(spec, key, "")
+}
+
+// grown repeats every other part of a text that "|" divides, which nests it deeply or makes a long list of it.
+func grown(text string) string {
+	const aboutBytes = 100_000
+	parts, repeated := strings.Split(text, "|"), 1
+	for i := 1; i < len(parts); i += 2 {
+		repeated += len(parts[i])
+	}
+	for i := 1; i < len(parts); i += 2 {
+		parts[i] = strings.Repeat(parts[i], aboutBytes/repeated)
+	}
+	return strings.Join(parts, "")
+}
+
+func FuzzAParsersMemoryIsInProportionToItsText(f *testing.F) {
+	web, err := gateway.New(noNode{})
+	if err != nil {
+		f.Fatal(err)
+	}
+	ask := func(method, path, body string) {
+		if r, err := http.NewRequestWithContext(context.Background(), method, "/v1/"+path, strings.NewReader(body)); err == nil {
+			web.ServeHTTP(httptest.NewRecorder(), r)
+		}
+	}
+	parsers := []struct {
+		parse func(string)
+		seeds []string
+	}{
+		{bindFilter, []string{"|(|a = 1|)|", "|NOT |a = 1", "a = 1e999999", "a IN (" + strings.Repeat("1e999999,", 50) + "1)", "a = |9|", "|a = 'b' OR |c < '2024-01-01'"}},
+		{findKey, []string{"INT64:|9|", "FIXED(16)/DECIMAL(38,2):0.|0|1", "INT64/TIMESTAMP(MICROS,UTC):2024-01-01T00:00:00Z", "DOUBLE:1e999999"}},
+		{func(text string) { _, _ = columns.ParseColumn("v", text) }, []string{"|LIST<|INT64|>|", `STRUCT<|"a" INT64, |"b" INT64>`}},
+		{func(text string) { _, _ = columns.Parse(text) }, []string{`{"sort_by":[|"k",|"k"]}`, `{"sort_by":["k"],"columns":|{"k":|"INT64"|}|}`}},
+		{
+			func(text string) {
+				_, _ = columns.Load(&tampv1.TableSpec{Format: "parquet", FormatOptions: `{"sort_by":["k"],"columns":{"k":"INT64"}}`, Schema: text})
+			},
+			[]string{`{"fields":[|{"id":2,"fields":[|3|]}|]}`, `{"fields":[|1,|1]}`},
+		},
+		{func(text string) { _ = new(metadata.Type).UnmarshalJSON([]byte(text)) }, []string{`|{"type":"list","element-id":1,"element":|"int"|}|`}},
+		{func(text string) { _, _ = catalog.ParseCursor(text) }, []string{"00000001-64-|9|"}},
+		{func(text string) { _, _ = backup.ParseTime(text) }, []string{"2024-01-01T00:00:00.|0|Z"}},
+		{func(text string) { ask(http.MethodGet, text, "") }, []string{"tables/t/files?filter.|operands.|column=a", "tables/t/files?|partition=a&|", "|tables/|"}},
+		{
+			func(text string) { path, body, _ := strings.Cut(text, " "); ask(http.MethodPost, path, body) },
+			[]string{`commit {"runs":[|{},|{}]}`, `commit {"runs":|[|1|]|}`, `tables {"name":"|t|"}`},
+		},
+	}
+	for i, parser := range parsers {
+		for _, seed := range parser.seeds {
+			f.Add(uint8(i), seed)
+		}
+	}
+	f.Fuzz(func(t *testing.T, parser uint8, text string) {
+		text = grown(text)
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		parsers[int(parser)%len(parsers)].parse(text)
+		runtime.ReadMemStats(&after)
+		if took := after.TotalAlloc - before.TotalAlloc + max(after.StackInuse, before.StackInuse) - before.StackInuse; took > baseBytes+bytesPerByte*uint64(len(text)) {
+			t.Errorf("%.60q, of %d bytes, took %d MiB", text, len(text), took>>20)
+		}
+	})
+}
