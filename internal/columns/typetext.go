@@ -114,18 +114,20 @@ func (p *parser) size() int32 {
 	return int32(n)
 }
 
-func (p *parser) name() (name string) {
+func (p *parser) name() string {
+	var name strings.Builder
 	p.require(p.skip(`"`))
 	for more := true; more && !p.failed; {
 		before, after, found := strings.Cut(p.rest, `"`)
 		p.require(found)
-		name, p.rest = name+before, after
+		name.WriteString(before)
+		p.rest = after
 		if more = p.skip(`"`); more {
-			name += `"`
+			name.WriteByte('"')
 		}
 	}
 	p.require(p.skip(" "))
-	return name
+	return name.String()
 }
 
 var partNames = map[Kind][]string{List: {"element"}, Map: {"key", "value"}}

@@ -12,3 +12,6 @@
 A limit on depth alone would not do for JSON. Columns may be 100 deep, so a request could still cost 100 times its size.
 
 **Cost.** None that was measured.
+
+No fuzz test bounded memory. `FuzzAParsersMemoryIsInProportionToItsText` now does, for ten parsers of text, and repeats parts of its input to nest it.
+In 18 s it found that a field's name of 25,000 quotes allocated 313 MiB, since each was appended to a copy of the name. A builder fixed that.

@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -26,7 +25,6 @@ type journal struct {
 	folder *os.File
 	// These wake the goroutines that write and that checkpoint.
 	toWrite, toCheckpoint chan struct{}
-	hasReserve            atomic.Bool
 
 	mu sync.Mutex
 	// Records go to the last segment. Any before it is being checkpointed.
@@ -35,6 +33,8 @@ type journal struct {
 	queue []*batch
 	// spare is the buffer of the last batch that was written.
 	spare []byte
+	// reserved is the size of the reserve, or 0 if there is none.
+	reserved int64
 }
 
 type segment struct {
@@ -48,6 +48,8 @@ type segment struct {
 
 	// The journal's lock covers the rest.
 	bytes int
+	// replayBytes is the most room that its objects take as files.
+	replayBytes int64
 	// paths are those whose last record here is a put or a delete.
 	paths map[string]bool
 	// freed are the names that were removed in its time. A folder's ends in a slash.
@@ -81,7 +83,7 @@ func openJournal(folder string) (*journal, error) {
 	}
 	j := &journal{folder: dir, toWrite: make(chan struct{}, 1), toCheckpoint: make(chan struct{}, 1)}
 	j.segments = []*segment{newSegment(1)}
-	j.hasReserve.Store(keepReserve(folder))
+	j.fitReserve()
 	go j.writeBatches()
 	return j, nil
 }
@@ -145,7 +147,7 @@ func (j *journal) has(path string) bool {
 // put records a new object, and then calls name. It declines if the journal is broken, has no reserve, or is far behind with its checkpoints.
 func (j *journal) put(path string, data []byte, name func() error) error {
 	j.mu.Lock()
-	if j.trouble() != nil || !j.hasReserve.Load() || j.segments[len(j.segments)-1].bytes >= 2*segmentBytes {
+	if j.trouble() != nil || j.segments[len(j.segments)-1].bytes >= 2*segmentBytes || !j.reserveFor(data) {
 		j.mu.Unlock()
 		return errUnusual
 	}
@@ -277,7 +279,7 @@ func (j *journal) checkpoints(ctx context.Context) error {
 		if err := j.checkpoint(); err != nil {
 			return fmt.Errorf("syncing the store's files: %w", err)
 		}
-		j.hasReserve.Store(keepReserve(j.folder.Name()))
+		j.fitReserve()
 	}
 	return nil
 }

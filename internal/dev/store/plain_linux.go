@@ -108,6 +108,18 @@ func (f *plainFile) close() { _ = unix.Close(f.fd) }
 // syncFileSystem puts on disk everything in the file system that holds an open file.
 func syncFileSystem(fd uintptr) error { return unix.Syncfs(int(fd)) }
 
+// growFile durably gives a file room for so many bytes.
+func growFile(path string, size int64) error {
+	f, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	if err = unix.Fallocate(int(f.Fd()), 0, 0, size); err == nil {
+		err = f.Sync()
+	}
+	return errors.Join(err, f.Close())
+}
+
 // dropFromCache is only advice.
 func dropFromCache(f *os.File) { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) }
 

@@ -22,5 +22,6 @@ func (*plainFile) readAt([]byte, int64) error       { return errors.ErrUnsupport
 func (*plainFile) link(string) error                { return errors.ErrUnsupported }
 func (*plainFile) close()                           {}
 func syncFileSystem(uintptr) error                  { return errors.ErrUnsupported }
+func growFile(string, int64) error                  { return errors.ErrUnsupported }
 func dropFromCache(*os.File)                        {}
 func spreadChildren(string)                         {}

@@ -41,3 +41,26 @@ func TestAJournalWithNoReserveVouchesForNothing(t *testing.T) {
 		t.Errorf("the put gave %v", err)
 	}
 }
+
+func TestTheReserveHasRoomForAllThatTheJournalVouchesFor(t *testing.T) {
+	j, err := openJournal(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	reserved := func() int64 {
+		var stat syscall.Stat_t
+		_ = syscall.Stat(filepath.Join(j.folder.Name(), reserveName), &stat)
+		return stat.Blocks * 512
+	}
+	var vouched int64
+	for data := make([]byte, 200<<10); vouched < 3*reserveBytes && j.put("bucket/a", data, func() error { return nil }) == nil; {
+		vouched += int64(len(data))
+	}
+	if vouched == 0 || reserved() < vouched {
+		t.Errorf("it has %d bytes for objects of %d", reserved(), vouched)
+	}
+	j.segments = []*segment{newSegment(2)} // A real checkpoint would sync the whole file system.
+	if j.fitReserve(); reserved() >= 2*reserveBytes {
+		t.Errorf("it keeps %d bytes for an empty journal", reserved())
+	}
+}

@@ -78,7 +78,7 @@ func FuzzAParsersMemoryIsInProportionToItsText(f *testing.F) {
 	}{
 		{bindFilter, []string{"|(|a = 1|)|", "|NOT |a = 1", "a = 1e999999", "a IN (" + strings.Repeat("1e999999,", 50) + "1)", "a = |9|", "|a = 'b' OR |c < '2024-01-01'"}},
 		{findKey, []string{"INT64:|9|", "FIXED(16)/DECIMAL(38,2):0.|0|1", "INT64/TIMESTAMP(MICROS,UTC):2024-01-01T00:00:00Z", "DOUBLE:1e999999"}},
-		{func(text string) { _, _ = columns.ParseColumn("v", text) }, []string{"|LIST<|INT64|>|", `STRUCT<|"a" INT64, |"b" INT64>`}},
+		{func(text string) { _, _ = columns.ParseColumn("v", text) }, []string{"|LIST<|INT64|>|", `STRUCT<|"`, `STRUCT<|"a" INT64, |"b" INT64>`}},
 		{func(text string) { _, _ = columns.Parse(text) }, []string{`{"sort_by":[|"k",|"k"]}`, `{"sort_by":["k"],"columns":|{"k":|"INT64"|}|}`}},
 		{
 			func(text string) {
