@@ -1067,8 +1067,10 @@ type Earlier struct {
 	// If the pass that was asked for deletes, the first counter of the epoch in which it may.
 	CondemnedIn uint64 `protobuf:"varint,4,opt,name=condemned_in,json=condemnedIn,proto3" json:"condemned_in,omitempty"`
 	// The first counter of the epoch in which these were counted.
-	CountedIn     uint64             `protobuf:"varint,5,opt,name=counted_in,json=countedIn,proto3" json:"counted_in,omitempty"`
-	Uploads       *v1.EarlierUploads `protobuf:"bytes,6,opt,name=uploads,proto3" json:"uploads,omitempty"`
+	CountedIn uint64             `protobuf:"varint,5,opt,name=counted_in,json=countedIn,proto3" json:"counted_in,omitempty"`
+	Uploads   *v1.EarlierUploads `protobuf:"bytes,6,opt,name=uploads,proto3" json:"uploads,omitempty"`
+	// From level 4: the store has moved since a pass last found none. A copy of the bucket may have files that were deleted from the old one.
+	Moved         bool `protobuf:"varint,20,opt,name=moved,proto3" json:"moved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1143,6 +1145,13 @@ func (x *Earlier) GetUploads() *v1.EarlierUploads {
 		return x.Uploads
 	}
 	return nil
+}
+
+func (x *Earlier) GetMoved() bool {
+	if x != nil {
+		return x.Moved
+	}
+	return false
 }
 
 // Its outcome has the shard's Earlier and Chain.
@@ -1306,7 +1315,7 @@ const file_internal_wire_salvage_proto_rawDesc = "" +
 	"\x05table\x18\x02 \x01(\v2\x0e.tamp.v1.TableR\x05table\x12\x14\n" +
 	"\x05terms\x18\x05 \x01(\x06R\x05terms\x12\x1a\n" +
 	"\bunlisted\x18\x03 \x01(\x04R\bunlisted\x12'\n" +
-	"\x03did\x18\x04 \x01(\v2\x15.tamp.v1.TableSalvageR\x03did\"\xce\x01\n" +
+	"\x03did\x18\x04 \x01(\v2\x15.tamp.v1.TableSalvageR\x03did\"\xe4\x01\n" +
 	"\aEarlier\x12\"\n" +
 	"\fincarnations\x18\x01 \x03(\aR\fincarnations\x12\x14\n" +
 	"\x05asked\x18\x02 \x01(\x04R\x05asked\x12\x14\n" +
@@ -1314,7 +1323,8 @@ const file_internal_wire_salvage_proto_rawDesc = "" +
 	"\fcondemned_in\x18\x04 \x01(\x04R\vcondemnedIn\x12\x1d\n" +
 	"\n" +
 	"counted_in\x18\x05 \x01(\x04R\tcountedIn\x121\n" +
-	"\auploads\x18\x06 \x01(\v2\x17.tamp.v1.EarlierUploadsR\auploads\"\xf3\x01\n" +
+	"\auploads\x18\x06 \x01(\v2\x17.tamp.v1.EarlierUploadsR\auploads\x12\x14\n" +
+	"\x05moved\x18\x14 \x01(\bR\x05moved\"\xf3\x01\n" +
 	"\vEarlierStep\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.tamp.wire.EarlierStep.KindR\x04kind\x12#\n" +
 	"\rfirst_counter\x18\x02 \x01(\x04R\ffirstCounter\x12\x12\n" +

@@ -460,6 +460,8 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 - [A salvage shut out a lost import](a-salvage-shut-out-a-lost-import.md)
 - [A salvage missed what followed its takeover](a-salvage-missed-what-followed-the-takeover.md)
 - [A new table skipped two checks of its columns](a-new-table-skipped-two-checks.md)
+- [A long deletion passed for the repeat of another](a-long-deletion-passed-for-a-repeat.md)
+- [A moved store kept erased rows](a-moved-store-kept-erased-rows.md)
 - [A stalled restore freed a later one's backup](a-stalled-restore-freed-a-backup.md)
 - [A writer shut out a lost import (partly open)](a-writer-shut-out-a-lost-import.md)
 - [Bare calls skipped checks that keep files](checks-that-only-the-program-made.md)

@@ -8,6 +8,8 @@
 
 **Fix.** It reads the holds that the collector reads, and names the load.
 
-**Cost.** None. A load still keeps rows that were written after it.
+**Cost.** None.
 
-**Test.** `TestADeletionWaitsForALoadThatOutlastsThePublishing`.
+**Still open.** A load keeps rows that were written after it, as a pin does, and the deletion says so. A table's garbage is collected in order, and that order protects the last copies of rows, so passing over a load's files was not tried.
+
+**Test.** `TestADeletionWaitsForALoadThatOutlastsThePublishing` and `TestKnownBugALoadKeepsDeletedRowsThatWereWrittenAfterIt`.

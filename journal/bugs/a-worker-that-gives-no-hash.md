@@ -8,6 +8,8 @@ The result then commits, with the other file's rows.
 **The attempt.** The catalog was made to refuse a result with no hash, unless all its inputs had digests. The two tests of ordinary merges that were then run both failed at their first commit.
 Their workers give neither, and nor does the one in the API's guide: both fields are optional, so this stops correct programs for good. Withholding the jobs instead stops the same ones.
 
+**The second attempt.** Such a result's outputs were made to have just its inputs' range of keys. The bug's test still committed, since the files of one cell often have one range. And a script of sound commits failed. An import may also declare a wider range than its file has.
+
 **Why there is no other fix.** Such a result says nothing of what the worker read, so it is the same message whether or not the bit flipped. A check before sending leaves the wire and the worker's own memory.
 
 **Test.** `TestKnownBugAWorkerThatGivesNoHashCommitsAMergeOfOtherFiles`.

@@ -10,4 +10,6 @@
 
 **Cost.** The search now counts towards the call's timeout. An earlier release's `tamp` cannot clone, or export a backup, while any table is handed over.
 
-**Test.** `TestRemovingALostFileNamesTheDeletedInputsThatARollbackBroughtBack` and `TestFilesThatWereHandedOverArePromisedToNobodyElse`.
+**Still open.** An earlier client's drop of a column names no table id. Its late retry is the same message as a sound request to a later table of that name, so a door could only refuse both.
+
+**Test.** `TestKnownBugALateDropOfAColumnWithNoIdReachesASuccessor`, `TestRemovingALostFileNamesTheDeletedInputsThatARollbackBroughtBack` and `TestFilesThatWereHandedOverArePromisedToNobodyElse`.

@@ -10,4 +10,6 @@
 
 **Cost.** Those programs cannot add to an earlier import. The first two releases' imports of folders have no name, cannot be told from a program's own calls, and stay unguarded.
 
+**What would not help.** A door could remember each caller's dry run, and refuse an import that another had overtaken. But those two releases never compare a folder with the table, so the later import wins even if it begins after the other has ended. That is what the API promises for such calls.
+
 **Test.** `TestOfTwoImportsByAnEarlyReleaseOnlyOneAddsRuns`.

@@ -40,6 +40,14 @@ func (c *Catalog) leaveIncarnation() {
 	}
 }
 
+// countUploadsAgain follows a move. The new store may have earlier epochs' files that the old one had deleted, and no sweep takes those.
+func (c *Catalog) countUploadsAgain() {
+	if next := clone(earlier.get(c)); c.Level() >= wire.Level4 && len(next.Incarnations) > 0 {
+		next.Asked, next.Moved = next.Asked+1, true
+		earlier.set(c, next)
+	}
+}
+
 func (c *Catalog) earlierStep(step *wire.EarlierStep) *wire.Outcome {
 	next := clone(earlier.get(c))
 	switch {
@@ -49,6 +57,7 @@ func (c *Catalog) earlierStep(step *wire.EarlierStep) *wire.Outcome {
 	case step.Kind == wire.EarlierStep_KIND_COUNTED:
 		if step.Pass == next.Asked {
 			next.Ended, next.CondemnedIn, next.CountedIn, next.Uploads = step.Pass, 0, step.FirstCounter, step.Uploads
+			next.Moved = next.Moved && step.Uploads.GetObjects() > 0
 			earlier.set(c, next)
 		}
 	case step.Kind == wire.EarlierStep_KIND_REMOVE && c.unsalvaged() > 0:

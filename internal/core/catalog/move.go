@@ -49,6 +49,7 @@ func (c *Catalog) followMove() {
 }
 
 func (c *Catalog) arrive() {
+	c.countUploadsAgain()
 	c.setChain(c.chain.In(c.chain.GetId(), nil).Enter(chainstate.Arriving))
 	c.changeRecovery(func(r *wire.Recovery) { r.MissingAllowed = c.Settings().GetStoreMove().GetAllowMissing() })
 }

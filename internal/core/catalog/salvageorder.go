@@ -177,7 +177,7 @@ func (p *prospect) removalsAround(in *wire.Ingest) (later, lacking []*tampv1.Del
 	first, firstRepeat := countThrough(all, after), countThrough(all, p.list.AdoptedRemoval)
 	for i, d := range all[first:] {
 		repeated := slices.IndexFunc(lacking, func(lost *tampv1.Deletion) bool {
-			return first+i >= firstRepeat && lost.Description == d.Description && isDrop(lost) == isDrop(d) && proto.Equal(lost.Cells, d.Cells)
+			return first+i >= firstRepeat && repeats(d, lost)
 		})
 		switch {
 		case tookNothing(d) || countThrough(followed, d.Request) > 0:
@@ -191,6 +191,11 @@ func (p *prospect) removalsAround(in *wire.Ingest) (later, lacking []*tampv1.Del
 		return isCancelled(d) || countThrough(all, d.Request) > 0 && !p.hasPaused(d)
 	})
 	return later, lacking, p.deletions.GetForgotDrops() && !slices.ContainsFunc(all[:first], isDrop)
+}
+
+// repeats reports whether two removals are sure to be alike. An earlier release's door cut a long description short, with no hash.
+func repeats(d, lost *tampv1.Deletion) bool {
+	return d.Description == lost.Description && !strings.HasSuffix(d.Description, "...") && isDrop(d) == isDrop(lost) && proto.Equal(d.Cells, lost.Cells)
 }
 
 func (t *tableState) hasPaused(d *tampv1.Deletion) bool {

@@ -7,6 +7,9 @@ import (
 	"fmt"
 	"strings"
 	"time"
+	"unicode/utf8"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/pager"
@@ -114,8 +117,9 @@ func checkKeys(spec *tampv1.TableSpec, keys ...[]byte) error {
 	return nil
 }
 
+// describeDeletion ends a text that leaves anything out with a hash of it all, since a salvage knows a repeat by its description.
 func describeDeletion(where *tampv1.Predicate, keys []*tampv1.KeyRange) string {
-	const ellipsis = "..."
+	const shownKeyBytes = 64
 	var parts, ranges []string
 	if where != nil {
 		parts = append(parts, predicate.Format(where))
@@ -134,8 +138,15 @@ func describeDeletion(where *tampv1.Predicate, keys []*tampv1.KeyRange) string {
 		parts = append(parts, "keys "+strings.Join(ranges, ", "))
 	}
 	text := strings.Join(parts, "; ")
-	if len(text) > rules.MaxDescriptionBytes {
-		text = text[:rules.MaxDescriptionBytes-len(ellipsis)] + ellipsis
+	whole, isCut := xxhash.New(), len(text) > rules.MaxDescriptionBytes || !utf8.ValidString(text)
+	_, _ = whole.WriteString(text)
+	for _, r := range keys {
+		fmt.Fprintf(whole, " %x %x %t", r.MinKey, r.MaxKey, r.MaxKey == nil)
+		isCut = isCut || max(len(r.MinKey), len(r.MaxKey)) > shownKeyBytes && string(r.MinKey) != string(r.MaxKey)
+	}
+	if isCut {
+		end := fmt.Sprintf("... #%016x", whole.Sum64())
+		text = text[:min(len(text), rules.MaxDescriptionBytes-len(end))] + end
 	}
 	return strings.ToValidUTF8(text, "")
 }
