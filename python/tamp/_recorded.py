@@ -59,7 +59,7 @@ _HASHES: dict[str, Callable[[], _Hash]] = {
 }
 with contextlib.suppress(ImportError, AttributeError):
     _xxhash = importlib.import_module("xxhash")
-    _HASHES |= {"xxhash64": _xxhash.xxh64, "xxhash3": _xxhash.xxh3_64, "xxhash128": _xxhash.xxh3_128}
+    _HASHES |= {"xxhash3": _xxhash.xxh3_64, "xxhash128": _xxhash.xxh3_128}
 
 
 class Recorded:
