@@ -253,6 +253,9 @@ func (b *blocks) hear(epochs []uint64) {
 			c.epoch = epochs[i]
 			c.changedAt.Store(b.news.Add(1))
 		}
+		if epochs == nil {
+			c.epoch = 0 // The session may have ended in a power cut. A new lease will tell: see originOf.
+		}
 		c.current.Store(inTouch)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/core/rules"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -116,6 +117,11 @@ func (c *credit) originOf(lease *tampv1.Lease) *origin {
 	incarnation := lease.GetToken().GetIncarnation()
 	if c.origin == nil || c.origin.incarnation != incarnation || c.origin.durationMs != lease.GetDurationMs() || !c.origin.store.SameObjects(lease.GetStore()) {
 		c.origin, c.blocks, c.left = &origin{incarnation, lease.GetDurationMs(), lease.GetStore()}, nil, 0
+	}
+	// A cold start skips counters. A commit under an earlier token would wait for the store.
+	for len(c.blocks) > 0 && lease.GetToken().GetCounter() >= c.blocks[0].end+rules.LeastSkip {
+		c.left -= c.blocks[0].end - c.blocks[0].next
+		c.blocks = c.blocks[1:]
 	}
 	return c.origin
 }

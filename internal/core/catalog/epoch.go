@@ -3,6 +3,7 @@ package catalog
 import (
 	"slices"
 
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -14,8 +15,7 @@ import (
 // A replica without a marker begins a new generation, with a random name, which stored messages call a life. The catalog
 // records these whenever a leader finds them changed, and a start is cold if none of them is the same as last time.
 
-// The least skip is two months of the busiest shard's tokens.
-const leastSkip, skipChoices = 1 << 40, 1 << 42
+const leastSkip, skipChoices = rules.LeastSkip, 1 << 42
 
 func init() {
 	register[*wire.Command_RecordLives]((*wire.Command).GetRecordLives, command[*wire.RecordLives]{apply: (*Catalog).recordLives})
