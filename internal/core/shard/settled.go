@@ -12,8 +12,8 @@ import (
 const (
 	// A request to settle is refused after this long, so that its caller hears why.
 	settlePatience = 20 * time.Second
-	// A leader withholds this many answers at most. Beyond that a caller gets none, and asks again.
-	maxWithheld = 1 << 16
+	// A leader withholds answers to this many requests at most, of about this size together. Beyond that a caller gets none, and asks again.
+	maxWithheld, maxWithheldBytes = 1 << 16, 8 << 20
 )
 
 // A withheld answer waits for a link to be settled.
@@ -22,6 +22,8 @@ type withheld struct {
 	reply        wire.Reply
 	link, tenure uint64
 	since        time.Duration
+	// The size of the requests that its list has had, through this one.
+	bytes int
 }
 
 // withhold reports whether a reply must wait, and if so takes it over.
@@ -30,7 +32,7 @@ func (l *leader) withhold(r *request, reply wire.Reply) bool {
 	if r.attempt || l.catalog.Chain().IsSettled(link) || namesInputs(r.Result) { // A job's rows are in its inputs too.
 		return false
 	}
-	l.withheld = l.hold(l.withheld, withheld{*r, reply, link, l.catalog.Chain().GetTenure(), l.now})
+	l.withheld = l.hold(l.withheld, withheld{request: *r, reply: reply, link: link, tenure: l.catalog.Chain().GetTenure(), since: l.now})
 	return true
 }
 
@@ -39,7 +41,11 @@ func namesInputs(packed string) bool { return unpacked(packed).InputsHash != 0 }
 
 // hold adds to a list, unless that is full.
 func (*leader) hold(list []withheld, w withheld) []withheld {
-	if len(list) < maxWithheld {
+	var first, last int
+	if len(list) > 0 {
+		first, last = list[0].bytes, list[len(list)-1].bytes
+	}
+	if w.bytes = last + w.Size(); len(list) < maxWithheld && last-first < maxWithheldBytes {
 		return append(list, w)
 	}
 	if w.door == w.request.link.door {

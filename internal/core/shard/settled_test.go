@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/wire"
@@ -14,5 +15,17 @@ func TestACutThatADoorResendsToTheNextLeaderIsRefused(t *testing.T) {
 		if got := l.await(t, l.send(&wire.Command{Op: &wire.Command_Chain{Chain: step}}), 0); (got.GetRefusal() != nil) != refused {
 			t.Errorf("the leader of term %d answers a cut of term %d with %v", l.leader.term, term, got)
 		}
+	}
+}
+
+func TestWithheldRequestsAreBoundedInBytes(t *testing.T) {
+	l, _ := newLone(t, 0)
+	large := request{Request: wire.Request{Result: strings.Repeat("x", 1<<20)}, link: &doorLink{door: 1}}
+	var list []withheld
+	for range 100 {
+		list = l.leader.hold(list, withheld{request: large})
+	}
+	if held := len(list); held > 10 || len(l.leader.hold(list[2:], withheld{request: large})) != held-1 {
+		t.Errorf("it holds %d MiB, or takes no more once some have left", held)
 	}
 }

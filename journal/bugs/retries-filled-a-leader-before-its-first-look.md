@@ -1,0 +1,9 @@
+# Retries filled a leader that awaited its first look
+
+**Found by** a model, on the real programs. After a cold start with the store down, writers repeated large commits, and the leader ran out of memory.
+
+**Cause.** It kept up to 65,536 requests that waited for the look, or for a link, whatever their size.
+
+**Fix.** Each list holds about 8 MiB. Past that a caller gets no answer, and asks again.
+
+**Test.** `TestWithheldRequestsAreBoundedInBytes`.
