@@ -180,9 +180,19 @@ func (c *Client) DeleteBackup(ctx context.Context, request *tampv1.DeleteBackupR
 
 // Status returns the view of any one member. Its settings include every change that was acknowledged before the call, so it
 // waits for a shard that has a leader. The rest may be behind. [Client.Overview] and [Client.NodeStatus] need no quorum.
-func (c *Client) Status(ctx context.Context) (state *tampv1.NodeStatus, err error) {
+func (c *Client) Status(ctx context.Context) (*tampv1.NodeStatus, error) {
+	return c.status(ctx, &tampv1.StatusRequest{CurrentSettings: true})
+}
+
+// UnprovenStatus is [Client.Status], but does not wait for a cluster to read its store after a cold start. Its settings may then
+// be those of old copies of the disks. It is for moving from a store that is gone.
+func (c *Client) UnprovenStatus(ctx context.Context) (*tampv1.NodeStatus, error) {
+	return c.status(ctx, &tampv1.StatusRequest{CurrentSettings: true, UnprovenSettings: true})
+}
+
+func (c *Client) status(ctx context.Context, request *tampv1.StatusRequest) (state *tampv1.NodeStatus, err error) {
 	err = c.retry(ctx, func(ctx context.Context, n *node, _ func()) error {
-		if state, err = n.Status(ctx, &tampv1.StatusRequest{CurrentSettings: true}); err == nil && state.GetSettings() == nil {
+		if state, err = n.Status(ctx, request); err == nil && state.GetSettings() == nil {
 			return errLoading
 		}
 		return err

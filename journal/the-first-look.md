@@ -29,7 +29,7 @@ Commands now wait in the leader, and the shard's clock stands still. The checker
 
 The second build had each replica wait for its own look. A tester, also a model, showed that one member with wrong keys for the store then stopped the shards that it led.
 The same tester had old disks serve beside an *empty* store, which shows no rival, and take settings before the look. Those now wait.
-Old disks still *tell* their old settings. Refusing that was built and undone: the command line reads them before it moves the store, which is the way out if that is gone.
+Old disks also *told* their old settings. Simply refusing that was built and undone: the command line reads them before it moves the store, which is the way out if that is gone. It now asks for unproven ones, and every other caller waits (`TestOldDisksTellNoSettingsWhileTheStoreIsSilent`).
 
 Six older tests made a cold shard act while its store was down. Five now use a store that can be read and takes no write, which holds back the link just the same. The sixth demands the wait.
 

@@ -68,11 +68,15 @@ type configShowCmd struct {
 }
 
 func (c *configShowCmd) Run(ctx context.Context, out *console) error {
-	return c.call(ctx, func(_ context.Context, conn *connection) error {
+	return c.call(ctx, func(ctx context.Context, conn *connection) error {
 		if err := remote.NeedWholeCluster(conn.Node); err != nil {
 			return err
 		}
-		return printSettings(out, conn.Node.Settings, c.JSON)
+		proven, err := conn.Status(ctx)
+		if err != nil {
+			return err
+		}
+		return printSettings(out, proven.Settings, c.JSON)
 	})
 }
 

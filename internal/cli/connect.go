@@ -157,7 +157,8 @@ func (f connectFlags) stream(ctx context.Context, do func(*connection) error) er
 	conn := &connection{&remote.Cluster{Client: cl, Timeout: f.Timeout}, address}
 	asking, cancel := conn.Bound(ctx)
 	defer cancel()
-	if conn.Node, err = cl.Status(asking); errors.Is(err, client.ErrUnknown) {
+	// Whatever needs the first look at the store waits for that itself.
+	if conn.Node, err = cl.UnprovenStatus(asking); errors.Is(err, client.ErrUnknown) {
 		return fmt.Errorf("nothing was added or changed, because the cluster's settings cannot be read: %s\n"+
 			`See "tamp status", or wait longer with --timeout`, trouble(err))
 	} else if err != nil {

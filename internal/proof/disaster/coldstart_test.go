@@ -1,13 +1,11 @@
 package disaster
 
 import (
-	"fmt"
 	"net/http"
 	"strings"
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/core/chainstate"
-	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/server/servertest"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -77,7 +75,7 @@ func TestNoListingTellsASequenceThatIsInDoubt(t *testing.T) {
 	}
 }
 
-func TestKnownBugOldDisksTellTheirOldSettingsWhileTheStoreIsSilent(t *testing.T) {
+func TestOldDisksTellNoSettingsWhileTheStoreIsSilent(t *testing.T) {
 	r := start(t, oneNode)
 	r.createTable("t")
 	old := r.restart()
@@ -86,14 +84,13 @@ func TestKnownBugOldDisksTellTheirOldSettingsWhileTheStoreIsSilent(t *testing.T)
 	r.store.watch(everyRequest)
 	r.returnTo(old)
 	r.awaitFirstLooksRefusal("t")
-	var wrong error
 	node := servertest.Dial(t, r.addresses[0])
-	r.await("the settings, or their refusal", func() bool {
+	r.await("the refusal of the settings", func() bool {
 		status, err := node.Status(r.ctx, &tampv1.StatusRequest{CurrentSettings: true})
-		if err == nil && status.GetSettings().GetBackupsKept() != 77 {
-			wrong = fmt.Errorf("the current settings are %v", status.GetSettings())
+		if err == nil {
+			t.Fatalf("the current settings are %v", status.GetSettings())
 		}
-		return err == nil || strings.Contains(err.Error(), "must first read its store")
+		return strings.Contains(err.Error(), "must first read its store")
 	})
-	known.Bug(t, wrong)
+	r.wantFailure("", "config", "show", "--timeout", "1s")
 }

@@ -13,18 +13,28 @@ import (
 )
 
 // currentSettings reads the settings as a table is read, so they include every change that was acknowledged before the
-// call. They are never nil without an error.
+// call. They are never nil without an error. After a cold start they may be those of old disks.
 func (s *Service) currentSettings(ctx context.Context) (*tampv1.Settings, error) {
+	return s.readSettings(ctx, true)
+}
+
+// readSettings is currentSettings, but can refuse those that the store has yet to prove the latest.
+func (s *Service) readSettings(ctx context.Context, unproven bool) (*tampv1.Settings, error) {
 	genesis, err := s.genesis()
 	if err != nil {
 		return nil, err
 	}
 	var settings *tampv1.Settings
 	r := read[tampv1.NodeStatus]{
-		method: tampv1.Tamp_Status_FullMethodName, request: &tampv1.StatusRequest{CurrentSettings: true},
+		method: tampv1.Tamp_Status_FullMethodName, request: &tampv1.StatusRequest{CurrentSettings: true, UnprovenSettings: unproven},
 		local: func(shard uint32) error {
 			var refusal *wire.Outcome
-			if err := s.readShard(ctx, shard, func(c *catalog.Catalog) { settings, refusal = c.Settings(), c.RefuseSettings() }); err != nil || refusal == nil {
+			err := s.readShard(ctx, shard, func(c *catalog.Catalog) {
+				if settings, refusal = c.Settings(), c.RefuseSettings(); refusal == nil && !unproven {
+					refusal = c.RefuseIfStale()
+				}
+			})
+			if err != nil || refusal == nil {
 				return statusOfFault(err)
 			}
 			return statusOfRefusal(refusal.GetRefusal())

@@ -34,7 +34,7 @@ func (s *Service) Status(ctx context.Context, req *tampv1.StatusRequest) (*tampv
 	switch {
 	case req.CurrentSettings:
 		var err error
-		if settings, err = s.currentSettings(ctx); err != nil {
+		if settings, err = s.readSettings(ctx, req.UnprovenSettings); err != nil {
 			return nil, err
 		}
 	case s.node.Settings() == nil && s.node.Serving():
