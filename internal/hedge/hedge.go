@@ -2,6 +2,7 @@
 package hedge
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -76,7 +77,7 @@ func (t *Times) add(took time.Duration) {
 // The other call's context ends, and discard gets any answer that it still gives. The winner's lasts until ctx ends, as it must.
 func Do[T any](ctx context.Context, budget *Budget, times *Times, send func(context.Context) (T, error), discard func(T)) (T, error) {
 	budget.earn()
-	began, late := time.Now(), time.Duration(times.late.Load())
+	began, late := time.Now(), cmp.Or(LimitOf(ctx), time.Duration(times.late.Load()))
 	var answer T
 	var err error
 	if late == 0 {
@@ -130,3 +131,16 @@ func AllowWrites(ctx context.Context) context.Context {
 
 // AllowsWrites reports whether ctx comes from [AllowWrites].
 func AllowsWrites(ctx context.Context) bool { return ctx.Value(writesKey{}) != nil }
+
+type limitKey struct{}
+
+// WithLimit is [AllowWrites] for requests that must not wait out a lost connection. Each is late after this long, whatever others took.
+func WithLimit(ctx context.Context, limit time.Duration) context.Context {
+	return context.WithValue(AllowWrites(ctx), limitKey{}, limit)
+}
+
+// LimitOf returns what [WithLimit] was given, or 0.
+func LimitOf(ctx context.Context) time.Duration {
+	limit, _ := ctx.Value(limitKey{}).(time.Duration)
+	return limit
+}
