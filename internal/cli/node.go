@@ -38,6 +38,9 @@ func (c *overrideCmd) Run(ctx context.Context, out *console) error {
 		return err
 	}
 	recovery := overview.Recovery(status)
+	if recovery == "" && overview.AwaitsTakeover(status) {
+		recovery = "waits for the takeover that ends an override"
+	}
 	if recovery == "" {
 		return fmt.Errorf("node %s is not recovering, so there is nothing to override there; name a member that \"tamp status\" shows as recovering", c.Address)
 	}

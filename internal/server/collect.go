@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"sync"
+	"time"
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/chain"
@@ -34,6 +35,16 @@ func collect(ctx context.Context, n *node.Node, service *api.Service, log *slog.
 	shipping := shipper.DefaultConfig()
 	host, _ := os.Hostname() // It is only for people to read.
 	shipping.Writer = fmt.Sprintf("%s of cluster %s, on %s", n.Placement().Name(n.ID()), tampv1.FormatClusterID(n.Genesis().GetClusterId()), host)
+	shipping.Addresses = func() (addresses []string) {
+		for _, member := range n.Placement().Current() {
+			addresses = append(addresses, n.AdvertisedAddress(member.GetId()))
+		}
+		return addresses
+	}
+	shipping.Clocks = func(ctx context.Context) []time.Time {
+		times, _ := service.MembersClocks(ctx)
+		return times
+	}
 	var collectors sync.WaitGroup
 	for id := range n.Genesis().Shards {
 		collectors.Go(func() { retention.Run(ctx, hosted{n, service, id}, service.Clock, log.With("shard", id)) })

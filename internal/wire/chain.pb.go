@@ -311,7 +311,10 @@ func (x *Lag) GetSavedMs() int64 {
 type Lapsed struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first counter of each range, and then the one after its last. Rising.
-	Bounds        []uint64 `protobuf:"varint,1,rep,packed,name=bounds,proto3" json:"bounds,omitempty"`
+	Bounds []uint64 `protobuf:"varint,1,rep,packed,name=bounds,proto3" json:"bounds,omitempty"`
+	// Those for whose sake their uploads are kept, oldest first, and the counter that ended the one before.
+	Silences      []*Silence `protobuf:"bytes,2,rep,name=silences,proto3" json:"silences,omitempty"`
+	FreedBelow    uint64     `protobuf:"varint,3,opt,name=freed_below,json=freedBelow,proto3" json:"freed_below,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,6 +356,75 @@ func (x *Lapsed) GetBounds() []uint64 {
 	return nil
 }
 
+func (x *Lapsed) GetSilences() []*Silence {
+	if x != nil {
+		return x.Silences
+	}
+	return nil
+}
+
+func (x *Lapsed) GetFreedBelow() uint64 {
+	if x != nil {
+		return x.FreedBelow
+	}
+	return 0
+}
+
+// What a shard had when it heard of one.
+type Silence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The counter of its next token.
+	Below uint64 `protobuf:"varint,1,opt,name=below,proto3" json:"below,omitempty"`
+	// The number of its last hold. The end of any later one ends the silence's effect.
+	LastHold      uint64 `protobuf:"varint,2,opt,name=last_hold,json=lastHold,proto3" json:"last_hold,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Silence) Reset() {
+	*x = Silence{}
+	mi := &file_internal_wire_chain_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Silence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Silence) ProtoMessage() {}
+
+func (x *Silence) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_chain_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Silence.ProtoReflect.Descriptor instead.
+func (*Silence) Descriptor() ([]byte, []int) {
+	return file_internal_wire_chain_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Silence) GetBelow() uint64 {
+	if x != nil {
+		return x.Below
+	}
+	return 0
+}
+
+func (x *Silence) GetLastHold() uint64 {
+	if x != nil {
+		return x.LastHold
+	}
+	return 0
+}
+
 // An epoch begins at each cold start and takeover.
 type Epoch struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -362,16 +434,14 @@ type Epoch struct {
 	// The count of the first link that has its beginning.
 	Link uint64 `protobuf:"varint,3,opt,name=link,proto3" json:"link,omitempty"`
 	// Its uploads with a lower counter are treated as an earlier epoch's, since a twin may have acknowledged them.
-	SparedBelow uint64 `protobuf:"varint,4,opt,name=spared_below,json=sparedBelow,proto3" json:"spared_below,omitempty"`
-	// From level 4: so are those with a counter below this one, if their tokens have lapsed.
-	SilentBelow   uint64 `protobuf:"varint,5,opt,name=silent_below,json=silentBelow,proto3" json:"silent_below,omitempty"`
+	SparedBelow   uint64 `protobuf:"varint,4,opt,name=spared_below,json=sparedBelow,proto3" json:"spared_below,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_internal_wire_chain_proto_msgTypes[3]
+	mi := &file_internal_wire_chain_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -383,7 +453,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_chain_proto_msgTypes[3]
+	mi := &file_internal_wire_chain_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -396,7 +466,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_chain_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_chain_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -427,13 +497,6 @@ func (x *Epoch) GetSparedBelow() uint64 {
 	return 0
 }
 
-func (x *Epoch) GetSilentBelow() uint64 {
-	if x != nil {
-		return x.SilentBelow
-	}
-	return 0
-}
-
 // A shard has found that the store lost links, and so may have lost a twin's.
 type Rollback struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -446,7 +509,7 @@ type Rollback struct {
 
 func (x *Rollback) Reset() {
 	*x = Rollback{}
-	mi := &file_internal_wire_chain_proto_msgTypes[4]
+	mi := &file_internal_wire_chain_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -458,7 +521,7 @@ func (x *Rollback) String() string {
 func (*Rollback) ProtoMessage() {}
 
 func (x *Rollback) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_chain_proto_msgTypes[4]
+	mi := &file_internal_wire_chain_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -471,7 +534,7 @@ func (x *Rollback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollback.ProtoReflect.Descriptor instead.
 func (*Rollback) Descriptor() ([]byte, []int) {
-	return file_internal_wire_chain_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_chain_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Rollback) GetShard() uint32 {
@@ -498,7 +561,7 @@ type LinkDigest struct {
 
 func (x *LinkDigest) Reset() {
 	*x = LinkDigest{}
-	mi := &file_internal_wire_chain_proto_msgTypes[5]
+	mi := &file_internal_wire_chain_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +573,7 @@ func (x *LinkDigest) String() string {
 func (*LinkDigest) ProtoMessage() {}
 
 func (x *LinkDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_chain_proto_msgTypes[5]
+	mi := &file_internal_wire_chain_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +586,7 @@ func (x *LinkDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkDigest.ProtoReflect.Descriptor instead.
 func (*LinkDigest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_chain_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_chain_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LinkDigest) GetCount() uint64 {
@@ -571,7 +634,7 @@ type ChainStep struct {
 
 func (x *ChainStep) Reset() {
 	*x = ChainStep{}
-	mi := &file_internal_wire_chain_proto_msgTypes[6]
+	mi := &file_internal_wire_chain_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +646,7 @@ func (x *ChainStep) String() string {
 func (*ChainStep) ProtoMessage() {}
 
 func (x *ChainStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_chain_proto_msgTypes[6]
+	mi := &file_internal_wire_chain_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +659,7 @@ func (x *ChainStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChainStep.ProtoReflect.Descriptor instead.
 func (*ChainStep) Descriptor() ([]byte, []int) {
-	return file_internal_wire_chain_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_chain_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ChainStep) GetTenure() uint64 {
@@ -874,7 +937,7 @@ type Cut struct {
 
 func (x *Cut) Reset() {
 	*x = Cut{}
-	mi := &file_internal_wire_chain_proto_msgTypes[7]
+	mi := &file_internal_wire_chain_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +949,7 @@ func (x *Cut) String() string {
 func (*Cut) ProtoMessage() {}
 
 func (x *Cut) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_chain_proto_msgTypes[7]
+	mi := &file_internal_wire_chain_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +962,7 @@ func (x *Cut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cut.ProtoReflect.Descriptor instead.
 func (*Cut) Descriptor() ([]byte, []int) {
-	return file_internal_wire_chain_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_chain_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Cut) GetName() string {
@@ -947,7 +1010,7 @@ type Settled struct {
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_internal_wire_chain_proto_msgTypes[8]
+	mi := &file_internal_wire_chain_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1022,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_chain_proto_msgTypes[8]
+	mi := &file_internal_wire_chain_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1035,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_internal_wire_chain_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_chain_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Settled) GetName() string {
@@ -999,7 +1062,7 @@ type Sibling struct {
 
 func (x *Sibling) Reset() {
 	*x = Sibling{}
-	mi := &file_internal_wire_chain_proto_msgTypes[9]
+	mi := &file_internal_wire_chain_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1074,7 @@ func (x *Sibling) String() string {
 func (*Sibling) ProtoMessage() {}
 
 func (x *Sibling) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_chain_proto_msgTypes[9]
+	mi := &file_internal_wire_chain_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1087,7 @@ func (x *Sibling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sibling.ProtoReflect.Descriptor instead.
 func (*Sibling) Descriptor() ([]byte, []int) {
-	return file_internal_wire_chain_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_chain_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Sibling) GetShard() uint32 {
@@ -1054,7 +1117,7 @@ type Condemn struct {
 
 func (x *Condemn) Reset() {
 	*x = Condemn{}
-	mi := &file_internal_wire_chain_proto_msgTypes[10]
+	mi := &file_internal_wire_chain_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1129,7 @@ func (x *Condemn) String() string {
 func (*Condemn) ProtoMessage() {}
 
 func (x *Condemn) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_chain_proto_msgTypes[10]
+	mi := &file_internal_wire_chain_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1142,7 @@ func (x *Condemn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condemn.ProtoReflect.Descriptor instead.
 func (*Condemn) Descriptor() ([]byte, []int) {
-	return file_internal_wire_chain_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_chain_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Condemn) GetTable() uint64 {
@@ -1118,7 +1181,7 @@ type Condemned struct {
 
 func (x *Condemned) Reset() {
 	*x = Condemned{}
-	mi := &file_internal_wire_chain_proto_msgTypes[11]
+	mi := &file_internal_wire_chain_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1193,7 @@ func (x *Condemned) String() string {
 func (*Condemned) ProtoMessage() {}
 
 func (x *Condemned) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_chain_proto_msgTypes[11]
+	mi := &file_internal_wire_chain_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1206,7 @@ func (x *Condemned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condemned.ProtoReflect.Descriptor instead.
 func (*Condemned) Descriptor() ([]byte, []int) {
-	return file_internal_wire_chain_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_chain_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Condemned) GetThrough() uint64 {
@@ -1206,15 +1269,20 @@ const file_internal_wire_chain_proto_rawDesc = "" +
 	"\x03Lag\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\aawaited\x18\x02 \x01(\tR\aawaited\x12\x19\n" +
-	"\bsaved_ms\x18\x03 \x01(\x03R\asavedMs\" \n" +
+	"\bsaved_ms\x18\x03 \x01(\x03R\asavedMs\"q\n" +
 	"\x06Lapsed\x12\x16\n" +
-	"\x06bounds\x18\x01 \x03(\x04R\x06bounds\"\x9e\x01\n" +
+	"\x06bounds\x18\x01 \x03(\x04R\x06bounds\x12.\n" +
+	"\bsilences\x18\x02 \x03(\v2\x12.tamp.wire.SilenceR\bsilences\x12\x1f\n" +
+	"\vfreed_below\x18\x03 \x01(\x04R\n" +
+	"freedBelow\"<\n" +
+	"\aSilence\x12\x14\n" +
+	"\x05below\x18\x01 \x01(\x04R\x05below\x12\x1b\n" +
+	"\tlast_hold\x18\x02 \x01(\x04R\blastHold\"{\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12#\n" +
 	"\rfirst_counter\x18\x02 \x01(\x04R\ffirstCounter\x12\x12\n" +
 	"\x04link\x18\x03 \x01(\x04R\x04link\x12!\n" +
-	"\fspared_below\x18\x04 \x01(\x04R\vsparedBelow\x12!\n" +
-	"\fsilent_below\x18\x05 \x01(\x04R\vsilentBelow\"4\n" +
+	"\fspared_below\x18\x04 \x01(\x04R\vsparedBelow\"4\n" +
 	"\bRollback\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04mark\x18\x02 \x01(\x06R\x04mark\":\n" +
@@ -1278,45 +1346,47 @@ func file_internal_wire_chain_proto_rawDescGZIP() []byte {
 	return file_internal_wire_chain_proto_rawDescData
 }
 
-var file_internal_wire_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_wire_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_wire_chain_proto_goTypes = []any{
 	(*Chain)(nil),      // 0: tamp.wire.Chain
 	(*Lag)(nil),        // 1: tamp.wire.Lag
 	(*Lapsed)(nil),     // 2: tamp.wire.Lapsed
-	(*Epoch)(nil),      // 3: tamp.wire.Epoch
-	(*Rollback)(nil),   // 4: tamp.wire.Rollback
-	(*LinkDigest)(nil), // 5: tamp.wire.LinkDigest
-	(*ChainStep)(nil),  // 6: tamp.wire.ChainStep
-	(*Cut)(nil),        // 7: tamp.wire.Cut
-	(*Settled)(nil),    // 8: tamp.wire.Settled
-	(*Sibling)(nil),    // 9: tamp.wire.Sibling
-	(*Condemn)(nil),    // 10: tamp.wire.Condemn
-	(*Condemned)(nil),  // 11: tamp.wire.Condemned
-	(*v1.Store)(nil),   // 12: tamp.v1.Store
-	(v1.ChainPhase)(0), // 13: tamp.v1.ChainPhase
-	(*v1.Rival)(nil),   // 14: tamp.v1.Rival
+	(*Silence)(nil),    // 3: tamp.wire.Silence
+	(*Epoch)(nil),      // 4: tamp.wire.Epoch
+	(*Rollback)(nil),   // 5: tamp.wire.Rollback
+	(*LinkDigest)(nil), // 6: tamp.wire.LinkDigest
+	(*ChainStep)(nil),  // 7: tamp.wire.ChainStep
+	(*Cut)(nil),        // 8: tamp.wire.Cut
+	(*Settled)(nil),    // 9: tamp.wire.Settled
+	(*Sibling)(nil),    // 10: tamp.wire.Sibling
+	(*Condemn)(nil),    // 11: tamp.wire.Condemn
+	(*Condemned)(nil),  // 12: tamp.wire.Condemned
+	(*v1.Store)(nil),   // 13: tamp.v1.Store
+	(v1.ChainPhase)(0), // 14: tamp.v1.ChainPhase
+	(*v1.Rival)(nil),   // 15: tamp.v1.Rival
 }
 var file_internal_wire_chain_proto_depIdxs = []int32{
-	12, // 0: tamp.wire.Chain.store:type_name -> tamp.v1.Store
-	13, // 1: tamp.wire.Chain.stage:type_name -> tamp.v1.ChainPhase
-	3,  // 2: tamp.wire.Chain.epoch:type_name -> tamp.wire.Epoch
-	5,  // 3: tamp.wire.Chain.agreed:type_name -> tamp.wire.LinkDigest
-	14, // 4: tamp.wire.Chain.rival:type_name -> tamp.v1.Rival
-	4,  // 5: tamp.wire.Chain.rollbacks:type_name -> tamp.wire.Rollback
+	13, // 0: tamp.wire.Chain.store:type_name -> tamp.v1.Store
+	14, // 1: tamp.wire.Chain.stage:type_name -> tamp.v1.ChainPhase
+	4,  // 2: tamp.wire.Chain.epoch:type_name -> tamp.wire.Epoch
+	6,  // 3: tamp.wire.Chain.agreed:type_name -> tamp.wire.LinkDigest
+	15, // 4: tamp.wire.Chain.rival:type_name -> tamp.v1.Rival
+	5,  // 5: tamp.wire.Chain.rollbacks:type_name -> tamp.wire.Rollback
 	1,  // 6: tamp.wire.Chain.lags:type_name -> tamp.wire.Lag
-	7,  // 7: tamp.wire.ChainStep.cut:type_name -> tamp.wire.Cut
-	8,  // 8: tamp.wire.ChainStep.settled:type_name -> tamp.wire.Settled
-	5,  // 9: tamp.wire.ChainStep.agreed:type_name -> tamp.wire.LinkDigest
-	14, // 10: tamp.wire.ChainStep.lost:type_name -> tamp.v1.Rival
-	9,  // 11: tamp.wire.ChainStep.sibling:type_name -> tamp.wire.Sibling
-	13, // 12: tamp.wire.ChainStep.enter:type_name -> tamp.v1.ChainPhase
-	4,  // 13: tamp.wire.ChainStep.rollback:type_name -> tamp.wire.Rollback
-	1,  // 14: tamp.wire.ChainStep.lag:type_name -> tamp.wire.Lag
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	3,  // 7: tamp.wire.Lapsed.silences:type_name -> tamp.wire.Silence
+	8,  // 8: tamp.wire.ChainStep.cut:type_name -> tamp.wire.Cut
+	9,  // 9: tamp.wire.ChainStep.settled:type_name -> tamp.wire.Settled
+	6,  // 10: tamp.wire.ChainStep.agreed:type_name -> tamp.wire.LinkDigest
+	15, // 11: tamp.wire.ChainStep.lost:type_name -> tamp.v1.Rival
+	10, // 12: tamp.wire.ChainStep.sibling:type_name -> tamp.wire.Sibling
+	14, // 13: tamp.wire.ChainStep.enter:type_name -> tamp.v1.ChainPhase
+	5,  // 14: tamp.wire.ChainStep.rollback:type_name -> tamp.wire.Rollback
+	1,  // 15: tamp.wire.ChainStep.lag:type_name -> tamp.wire.Lag
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_chain_proto_init() }
@@ -1324,7 +1394,7 @@ func file_internal_wire_chain_proto_init() {
 	if File_internal_wire_chain_proto != nil {
 		return
 	}
-	file_internal_wire_chain_proto_msgTypes[6].OneofWrappers = []any{
+	file_internal_wire_chain_proto_msgTypes[7].OneofWrappers = []any{
 		(*ChainStep_Ask)(nil),
 		(*ChainStep_Want)(nil),
 		(*ChainStep_Cut)(nil),
@@ -1347,7 +1417,7 @@ func file_internal_wire_chain_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_chain_proto_rawDesc), len(file_internal_wire_chain_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -50,9 +50,11 @@ type LinkHeader struct {
 	LastIndex uint64 `protobuf:"varint,320,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	LastSum   uint64 `protobuf:"fixed64,321,opt,name=last_sum,json=lastSum,proto3" json:"last_sum,omitempty"`
 	// In shard 0.
-	Whereabouts   *Whereabouts `protobuf:"bytes,322,opt,name=whereabouts,proto3" json:"whereabouts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Whereabouts *Whereabouts `protobuf:"bytes,322,opt,name=whereabouts,proto3" json:"whereabouts,omitempty"`
+	// The entries' guessed times may be this much too early.
+	ClocksBehindMs int64 `protobuf:"varint,323,opt,name=clocks_behind_ms,json=clocksBehindMs,proto3" json:"clocks_behind_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LinkHeader) Reset() {
@@ -188,6 +190,13 @@ func (x *LinkHeader) GetWhereabouts() *Whereabouts {
 		return x.Whereabouts
 	}
 	return nil
+}
+
+func (x *LinkHeader) GetClocksBehindMs() int64 {
+	if x != nil {
+		return x.ClocksBehindMs
+	}
+	return 0
 }
 
 // Where a recovery can ask whether a cluster still runs.
@@ -468,7 +477,7 @@ var File_internal_wire_link_proto protoreflect.FileDescriptor
 
 const file_internal_wire_link_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/link.proto\x12\ttamp.wire\x1a\x1bproto/tamp/v1/cluster.proto\"\xc1\x03\n" +
+	"\x18internal/wire/link.proto\x12\ttamp.wire\x1a\x1bproto/tamp/v1/cluster.proto\"\xec\x03\n" +
 	"\n" +
 	"LinkHeader\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x06R\x05chain\x12\x14\n" +
@@ -489,7 +498,8 @@ const file_internal_wire_link_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\xc0\x02 \x01(\x04R\tlastIndex\x12\x1a\n" +
 	"\blast_sum\x18\xc1\x02 \x01(\x06R\alastSum\x129\n" +
-	"\vwhereabouts\x18\xc2\x02 \x01(\v2\x16.tamp.wire.WhereaboutsR\vwhereabouts\"E\n" +
+	"\vwhereabouts\x18\xc2\x02 \x01(\v2\x16.tamp.wire.WhereaboutsR\vwhereabouts\x12)\n" +
+	"\x10clocks_behind_ms\x18\xc3\x02 \x01(\x03R\x0eclocksBehindMs\"E\n" +
 	"\vWhereabouts\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\"\x93\x01\n" +

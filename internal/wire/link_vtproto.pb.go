@@ -51,6 +51,13 @@ func (m *LinkHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClocksBehindMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClocksBehindMs))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.Whereabouts != nil {
 		size, err := m.Whereabouts.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -483,6 +490,9 @@ func (m *LinkHeader) SizeVT() (n int) {
 	if m.Whereabouts != nil {
 		l = m.Whereabouts.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ClocksBehindMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClocksBehindMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -995,6 +1005,25 @@ func (m *LinkHeader) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 323:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClocksBehindMs", wireType)
+			}
+			m.ClocksBehindMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClocksBehindMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

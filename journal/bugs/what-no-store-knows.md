@@ -31,7 +31,16 @@ And every ordinary outage pays for it. These are runs in one process, with defau
 | Without it | 0 | 0 | 0 | 0 |
 
 Outages are when most orphans are made, so this gives up promise 11 under an everyday fault. It was left out.
-Sparing only the ingests that ran out in the silence (not built) would leave fewer, but those are exactly the other run above.
+
+A later round built two narrower rules. Both spare only ingests that began before the silence ended, and whose tokens ran out with no word from their writers. Jobs' outputs and released uploads go as before.
+
+| They stay | The test's upload | The simulator, with its checks unchanged |
+| --- | --- | --- |
+| Until an operator removes them | Stays | 50 of 200 ordinary seeds end with garbage that never goes, against promise 11. So do 12 of 100 disasters. That version also took a cold start for a silence. |
+| **Until the next backup has ended** (kept, from level 4) | Stays for a day by default. Status counts it, and `tamp verify` names it. | Passes, once its operator's last step makes and deletes a backup |
+
+So whoever rolls a store back has a cycle of backups in which to find those rows. By the proof above, no rule that keeps promise 11 can do more. A silence under 7 s is not noticed, which matters only with a short `--ship-every`.
+The cost is that a dead writer's uploads from around an outage stay that long. The tests are in `silence_test.go`.
 
 Had the copy been made a moment before the upload, the rollback alone would have lost those rows. So this is one way in which a rollback loses later commits.
 
@@ -47,6 +56,8 @@ The rows stay in the old store, where they were acknowledged, until someone empt
 | --- | --- |
 | Try the note more often, or watch longer after a cold start | The store may answer the image and not the original, for any time. |
 | A note stops whoever has gone on in that store | Commits have been acknowledged by then. And the two are alike from there: a stale rehearsal that moved with `--old-store-gone` would stop its running original. |
+
+The mover used to write its note and say nothing. It now reads the old store's head too, and status warns for as long as another history is there (`TestStatusTellsOfACopyThatWentOnInTheOldStoreUntilThatIsEmptied`).
 
 [Reading the store before serving](../the-first-look.md) ends neither case, and both tests still show them. In each, the store that is read has the reader's own head.
 

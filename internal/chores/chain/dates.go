@@ -17,14 +17,17 @@ func dateOf(h *wire.LinkHeader) date { return date{h.GetTimeMs(), h.GetAgeMs()} 
 
 // entriesUntil counts the entries that were made no later than a time.
 //
-// A leader that has yet to hear from the store can only guess an entry's time. A guess counts if it is within those bounds.
-// Any other entry passes for as late as it can be, and so never for earlier than it was.
+// A leader that has yet to hear from the store can only guess an entry's time. A guess is taken for that of the slowest
+// member's clock, and counts if it is then within those bounds. Any other entry passes for as late as it can be, and so never for earlier than it was.
 func (l readLink) entriesUntil(timeMs int64, parent *wire.LinkHeader) int {
 	dates, last := make([]date, len(l.entries)), dateOf(parent)
 	for i, data := range l.entries {
 		entry, err := wire.ReadEntry(data)
 		if err != nil {
 			return len(l.entries) // Applying it reports the error.
+		}
+		if entry.UnixMs < 0 {
+			entry.UnixMs -= l.Header.GetClocksBehindMs()
 		}
 		if dates[i] = (date{entry.UnixMs, max(entry.AgeMs, entry.TimeMs)}); entry.UnixMs > 0 {
 			last = dates[i]

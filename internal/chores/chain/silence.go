@@ -5,11 +5,40 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
 // A shard writes no link while it is idle, and none while the store is out of its reach. Only the other shards tell the two
-// apart: shard 0 is never idle, so the cluster's history ends where the last shard's does.
+// apart: shard 0 is never idle, so the cluster's history ends where the last shard's does. And each of the others
+// tells shard 0 when it has changes to save.
+
+// Shard 0 has stalled if its link is this late.
+const stallMs = 5000
+
+// WholeUntil returns the time until which a shard's last link is known to have all its changes, in a history that ran until endMs.
+// It takes the last link of shard 0 too, and the state there.
+func WholeUntil(last, ofFirst *wire.LinkHeader, first chainstate.State, endMs int64) int64 {
+	if ofFirst.GetTimeMs()+int64(ofFirst.GetBeatMs())+stallMs < endMs {
+		endMs = max(last.GetTimeMs(), ofFirst.GetTimeMs())
+	}
+	if wholeMs, lags := first.LagAfter(last); lags {
+		return min(wholeMs, endMs)
+	}
+	return endMs
+}
+
+// checkIdle refuses a time after a shard's last link before a restore, if the shard may have had more to save by then.
+func (f Folder) checkIdle(ctx context.Context, last *wire.LinkHeader, timeMs int64) error {
+	return f.OfShard(catalog.ClusterShard).atEndOfLog(ctx, timeMs, func(s *search, g goal) error {
+		first, end, err := s.load(ctx, g, nil)
+		if err == nil && WholeUntil(last, end.Header, first.Chain(), timeMs) < timeMs {
+			return ErrOutOfReach
+		}
+		return err
+	})
+}
 
 // checkTime refuses a time of which no shard of the chain has log.
 func (f Folder) checkTime(ctx context.Context, shards uint32, timeMs int64) error {
@@ -26,15 +55,7 @@ func (f Folder) checkTime(ctx context.Context, shards uint32, timeMs int64) erro
 
 // loggedUntil returns the end of the shard's last stretch of log that begins no later than a time.
 func (f Folder) loggedUntil(ctx context.Context, timeMs int64) (untilMs int64, err error) {
-	err = f.search(ctx, func(s *search) error {
-		head, err := s.listedHead(ctx)
-		if err != nil {
-			return err
-		}
-		g, _, err := s.goalAt(ctx, head.Link.Name, timeMs)
-		if err != nil {
-			return err
-		}
+	err = f.atEndOfLog(ctx, timeMs, func(s *search, g goal) error {
 		end, err := s.Header(ctx, g.end)
 		untilMs = end.GetTimeMs()
 		return err
@@ -43,6 +64,21 @@ func (f Folder) loggedUntil(ctx context.Context, timeMs int64) (untilMs int64, e
 		return 0, nil
 	}
 	return untilMs, err
+}
+
+// atEndOfLog shows visit the goal that ends such a stretch.
+func (f Folder) atEndOfLog(ctx context.Context, timeMs int64, visit func(*search, goal) error) error {
+	return f.search(ctx, func(s *search) error {
+		head, err := s.listedHead(ctx)
+		if err != nil {
+			return err
+		}
+		g, _, err := s.goalAt(ctx, head.Link.Name, timeMs)
+		if err != nil {
+			return err
+		}
+		return visit(s, g)
+	})
 }
 
 // checkGap refuses a time between a link with no parent and the head before it, unless the shard was only idle then.
@@ -54,6 +90,9 @@ func (s *search) checkGap(ctx context.Context, link *wire.LinkHeader, timeMs int
 	restored, err := s.restores(ctx, link)
 	if err == nil && restored {
 		err = s.checkTime(ctx, link.GetShards(), timeMs)
+	}
+	if err == nil && restored {
+		err = s.checkIdle(ctx, previous, timeMs)
 	}
 	if err == nil && !restored || errors.Is(err, ErrOutOfReach) {
 		return fmt.Errorf("%w: it has none between %s and %s", ErrOutOfReach, showTime(previous.GetTimeMs()), showTime(link.GetTimeMs()))

@@ -15,12 +15,16 @@ import (
 type storeClock struct {
 	tenure          uint64
 	theirs, askedAt time.Time
+	// How long the answer took. The store's time was read at some moment of that.
+	took time.Duration
 }
 
 const (
 	setClockEvery = 10 * time.Minute
 	// A store tells the time in whole seconds, so a machine's clock that is this near is the better one.
 	nearEnough = 2 * time.Second
+	// An answer that takes this long is asked for again soon.
+	slowAnswer = time.Second
 )
 
 // nowMs needs a turn to have begun.
@@ -68,16 +72,24 @@ func (s *Shipper) lendClock(ctx context.Context) error {
 }
 
 func (s *Shipper) setClock(ctx context.Context, v view, at site) error {
-	if c := s.clock.Load(); c != nil && c.tenure == v.GetTenure() && v.dated && s.since(c.askedAt) < setClockEvery && s.entryTimeMs() > 0 {
+	last, began := s.clock.Load(), s.env.Now()
+	works := last != nil && last.tenure == v.GetTenure() && v.dated && s.entryTimeMs() > 0
+	if works && s.since(last.askedAt) < setClockEvery && (last.took < slowAnswer || s.since(last.askedAt) < 4*last.took) {
 		return nil
 	}
 	theirs, err := at.store.Now(ctx, at.Prefix())
 	if err != nil {
 		return err
 	}
-	clock := storeClock{v.GetTenure(), theirs, s.env.Now()}
-	if theirs.Sub(clock.askedAt).Abs() < nearEnough {
+	clock := storeClock{v.GetTenure(), theirs, s.env.Now(), s.since(began)}
+	fits := func(t time.Time) bool { return t.Sub(theirs) > -nearEnough && t.Sub(theirs) < nearEnough+clock.took }
+	switch slow := clock.took >= slowAnswer; {
+	case slow && works && fits(time.UnixMilli(s.nowMs())):
+		clock.theirs = time.UnixMilli(s.nowMs())
+	case fits(clock.askedAt):
 		clock.theirs = clock.askedAt
+	case slow:
+		clock.theirs = theirs.Add(clock.took) // No change may pass for earlier than it was.
 	}
 	s.clock.Store(&clock)
 	return s.lendClock(ctx)

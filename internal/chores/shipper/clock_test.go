@@ -47,3 +47,52 @@ func TestACommitKeepsItsTimeThoughItsLeaderNeverReachedTheStore(t *testing.T) {
 		})
 	}
 }
+
+type slowClock struct{ chores.Machine }
+
+func (slowClock) Now() time.Time { return time.Now().Add(-20 * time.Second) }
+
+func TestSlowClocksDoNotMakeACommitPassForEarlier(t *testing.T) {
+	inCluster(t, onebox.Options{Members: 3, Env: slowClock{}}, func(c onebox.Table) {
+		time.Sleep(aWhile)
+		c.Store.Before(down)
+		// The shard's own clock stands still while it has no majority.
+		leader := c.Leader(0)
+		c.Crash(leader)
+		c.Crash(leader%3 + 1)
+		time.Sleep(time.Minute)
+		c.Resume(leader%3 + 1)
+		time.Sleep(10 * time.Second)
+		wantNoLaterCommit(c)
+	})
+}
+
+func TestASlowAnswerOfTheStoresTimeDoesNotMakeACommitPassForEarlier(t *testing.T) {
+	inCluster(t, onebox.Options{Members: 3}, func(c onebox.Table) {
+		time.Sleep(aWhile)
+		c.Store.After(func(r onebox.Request) error {
+			if r.Verb == "LIST" {
+				time.Sleep(8 * time.Second)
+			}
+			return nil
+		})
+		c.Crash(c.Leader(0))
+		time.Sleep(time.Minute)
+		c.Store.After(nil)
+		time.Sleep(15 * time.Second)
+		wantNoLaterCommit(c)
+	})
+}
+
+// wantNoLaterCommit makes one in 5 s, mends the store, and reads the state of now.
+func wantNoLaterCommit(c onebox.Table) {
+	before := time.Now()
+	time.Sleep(5 * time.Second)
+	c.Ingest(1)
+	c.Store.Before(nil)
+	time.Sleep(15 * time.Second)
+	then, err := folderOf(c).LoadAt(c.T.Context(), before.UnixMilli(), "")
+	if err != nil || then.Table(c.Name).Info().GetFiles() != 0 {
+		c.T.Errorf("the state from before a commit has it, or fails with %v", err)
+	}
+}

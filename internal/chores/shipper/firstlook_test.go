@@ -1,7 +1,6 @@
 package shipper_test
 
 import (
-	"errors"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/core/shard"
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
-	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -192,24 +190,5 @@ func TestOneReplicasLookLetsTheOthersServe(t *testing.T) {
 		c = c.Image().Start(c.T).Table("t")
 		only.Store(c.Leader(0)%3 + 1)
 		c.Ingest(1)
-	})
-}
-
-// A Go client takes its tokens ahead, in blocks.
-func TestKnownBugANewIngestWithATokenFromBeforeAPowerCutWaitsForALink(t *testing.T) {
-	inCluster(t, onebox.Options{}, func(c onebox.Table) {
-		lease := c.Do(c.BeginIngest())
-		lease.Lease.Token = c.Do(&wire.Command{Op: &wire.Command_TakeBlock{TakeBlock: &tampv1.TakeBlockRequest{Count: 1}}}).GetLease().GetToken()
-		lease.Lease.Token.Counter++
-		lease.Lease.Token.TableId, lease.Lease.Token.Revision = c.Info().GetId(), c.Info().GetRevision()
-		c.Stop()
-		c.Store.Before(noWrites)
-		c = c.Image().Start(c.T).Table("t")
-		c.Ingest(1)
-		var wrong error
-		if c.Ask(c.Upload(lease, 1).Commit) == nil && c.Info().GetFiles() == 2 {
-			wrong = errors.New("it was committed, and got no answer")
-		}
-		known.Bug(c.T, wrong)
 	})
 }

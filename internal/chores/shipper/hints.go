@@ -13,6 +13,11 @@ import (
 // The other shards give shard 0 this long beyond its watch, and then go by their own.
 const firstsLead = time.Second
 
+// leadOfFirst is less beside a distant store, where the first link takes as long as four readings of the head, and is due all the same.
+func (s *Shipper) leadOfFirst() time.Duration {
+	return firstsLead - min(2*firstsLead, 4*s.start.reading)
+}
+
 // heedHints favours an original over its copy. A copy has had a cold start, and waits for the original to write a link.
 func (s *Shipper) heedHints(ctx context.Context, v view, head *chain.Head) error {
 	if s.cfg.MayClaim != nil {
@@ -31,7 +36,7 @@ func (s *Shipper) heedHints(ctx context.Context, v view, head *chain.Head) error
 	switch {
 	case s.id == catalog.ClusterShard && left > 0:
 		return waiting{"after a cold start, it first watches the store for another copy of the cluster", min(left, 4*askEvery)}
-	case s.id != catalog.ClusterShard && waited < s.cfg.WaitForFirst && s.waitsForFirst(ctx, v, left+firstsLead <= 0):
+	case s.id != catalog.ClusterShard && waited < s.cfg.WaitForFirst && s.waitsForFirst(ctx, v, left+s.leadOfFirst() <= 0):
 		return waiting{"after a cold start, it first waits for shard 0 to find the store its own", askEvery}
 	}
 	return nil

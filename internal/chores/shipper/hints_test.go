@@ -48,3 +48,19 @@ func TestAFailoverDoesNotBeginTheWatchAgain(t *testing.T) {
 		wantRestorable(c, files...)
 	})
 }
+
+func TestAfterAColdStartADistantStoreHasACommitInTime(t *testing.T) {
+	inCluster(t, onebox.Options{Shards: 3}, func(c onebox.Table) {
+		c = c.Create("events")
+		time.Sleep(aWhile)
+		c.Stop()
+		c.Store.Before(func(onebox.Request) error { time.Sleep(200 * time.Millisecond); return nil })
+		c = c.Image().Start(c.T).Table(c.Name)
+		c.Try(c.T.Context(), c.Shard, c.BeginIngest()) // It returns after the first look.
+		files := c.Ingest(1)
+		time.Sleep(9 * time.Second)
+		c.Stop()
+		c.Store.Before(nil)
+		wantRestorable(c, files...)
+	})
+}

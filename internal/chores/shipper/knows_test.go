@@ -63,8 +63,8 @@ func cutOff(c onebox.Table) (mend func()) {
 	return func() { close(mended) }
 }
 
-// commitInAnImageAndRollBack ends when the original, which has seen nothing of the image, has had time to sweep the upload.
-func commitInAnImageAndRollBack(c onebox.Table, rolledBackBy time.Duration) (path string) {
+// commitInAnImageAndRollBack ends when the original, which has seen nothing of the image, reaches the store again.
+func commitInAnImageAndRollBack(c onebox.Table, rolledBackBy time.Duration) onebox.Upload {
 	c.T.Helper()
 	upload := c.Upload(c.Do(c.BeginIngest()), 1)
 	time.Sleep(aWhile)
@@ -82,9 +82,7 @@ func commitInAnImageAndRollBack(c onebox.Table, rolledBackBy time.Duration) (pat
 	image.Stop()
 	c.Store.Mount(earlier)
 	mend()
-	c.Do(upload.Release)
-	time.Sleep(2 * aWhile)
-	return upload.Path
+	return upload
 }
 
 func inShard(c onebox.Table, shard uint32) onebox.Table {
@@ -101,7 +99,10 @@ func TestAClusterThatFindsARollbackKeepsWhatAnImageAcknowledged(t *testing.T) {
 			inCluster(t, onebox.Options{Shards: 2}, func(c onebox.Table) {
 				c = inShard(c, shard)
 				c.Ingest(1)
-				wantSpared(c, commitInAnImageAndRollBack(c, 20*time.Second))
+				upload := commitInAnImageAndRollBack(c, 20*time.Second)
+				c.Do(upload.Release)
+				time.Sleep(2 * aWhile)
+				wantSpared(c, upload.Path)
 			})
 		})
 	}
@@ -203,5 +204,36 @@ func TestAMoveWithNoSealKeepsEarlierUploads(t *testing.T) {
 		c.Ask(upload.Release)
 		time.Sleep(2 * aWhile)
 		wantSparedIn(c, next, upload.Path)
+	})
+}
+
+func TestStatusTellsOfACopyThatWentOnInTheOldStoreUntilThatIsEmptied(t *testing.T) {
+	withASecondStore(t, func(c onebox.Table, next *onebox.Store) {
+		wantFork := func(in string) {
+			time.Sleep(aWhile)
+			if got := chainOf(c).GetForkedIn(); got != in {
+				c.T.Errorf("status tells of a fork in %q, want %q", got, in)
+			}
+		}
+		time.Sleep(aWhile)
+		disks := c.Image()
+		next.Mount(c.Store.Copy())
+		c.Store.Before(func(r onebox.Request) error {
+			if r.Verb == "PUT" && strings.Contains(r.Path, "/left/") {
+				return onebox.ErrDown
+			}
+			return nil
+		})
+		moveWithNoSeal(c)
+		image := disks.Start(c.T)
+		wantFork("")
+		c.Store.Before(nil)
+		wantFork(onebox.Endpoint)
+		image.Stop()
+		c.Stop()
+		c = c.Image().Start(c.T).Table(c.Name)
+		wantFork(onebox.Endpoint)
+		c.Store.Mount(onebox.Disk{})
+		wantFork("")
 	})
 }

@@ -42,6 +42,9 @@ func (s *Shipper) cut(ctx context.Context, v view, at site) error {
 		return err
 	}
 	t := s.turn.Load()
+	if err := s.noteSilence(ctx, v, t.head); err != nil {
+		return err
+	}
 	d := &draft{name: t.mine.Next(), parent: t.head}
 	checkpoint := t.needsCheckpoint || s.checkpointIsDue(t)
 	// Freezing is brief if nearly all tables are prepared.
@@ -84,6 +87,9 @@ func (s *Shipper) fill(ctx context.Context, d *draft, t *turn) error {
 	if d.parent.Name == "" {
 		d.header.Previous = string(t.head.Name)
 	}
+	if s.id == catalog.ClusterShard && s.cfg.Addresses != nil {
+		d.header.Whereabouts = &wire.Whereabouts{Cluster: s.genesis.GetClusterId(), Addresses: s.cfg.Addresses()}
+	}
 	whole := false
 	err := s.shard.Outbox(ctx, func(c *catalog.Catalog, o *outbox.Outbox) {
 		if d.state = o.TakeState(string(d.name)); d.parent.Name != "" {
@@ -100,6 +106,7 @@ func (s *Shipper) fill(ctx context.Context, d *draft, t *turn) error {
 		last, _ := wire.ReadEntry(d.entries[n-1]) // It has been applied.
 		d.header.TimeMs = cmp.Or(max(last.UnixMs, 0), d.header.TimeMs)
 	}
+	d.header.ClocksBehindMs = s.clocksBehindMs(ctx, d)
 	return err
 }
 

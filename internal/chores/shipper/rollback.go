@@ -51,9 +51,12 @@ func (s *Shipper) noteRollback(ctx context.Context, v view) error {
 	})
 }
 
-var errRolledBack = errors.New("the store has lost links, so what was to be deleted must be judged again")
+var (
+	errRolledBack = errors.New("the store has lost links, so what was to be deleted must be judged again")
+	errSilence    = errors.New("the store has been out of reach, so what was to be deleted must be judged again")
+)
 
-// ConfirmSweep is Confirm for deleting orphans. It fails if another shard can tell of a rollback that the state lacks.
+// ConfirmSweep is Confirm for deleting orphans. It fails if another shard can tell of a rollback or a silence that the state lacks.
 func (s *Shipper) ConfirmSweep(ctx context.Context) (chainstate.State, error) {
 	decided, err := s.Confirm(ctx)
 	if err != nil {
@@ -69,6 +72,9 @@ func (s *Shipper) ConfirmSweep(ctx context.Context) (chainstate.State, error) {
 		theirs, err := chores.AskChain(ctx, s.shard, other)
 		if news := theirs.RollbackIn(other); err == nil && !decided.HasHeard(news) {
 			return cmp.Or(s.tellOfRollback(ctx, s.id, news), errRolledBack)
+		}
+		if after := theirs.GetSilentAfter(); other == catalog.ClusterShard && !decided.HasHeardOfSilence(after) {
+			return cmp.Or(s.tellOfSilence(ctx, s.id, after), errSilence)
 		}
 		return err
 	})

@@ -65,6 +65,8 @@ func (s *Shipper) dropDraft() {
 type start struct {
 	tenure uint64
 	at     time.Time
+	// How long the last reading took.
+	reading time.Duration
 	// The head of shard 0 when another shard began to watch it.
 	first *chain.Head
 }
@@ -80,8 +82,9 @@ func (s *Shipper) beginTurn(ctx context.Context, tenure uint64) error {
 		}
 		s.start = start{tenure: tenure, at: s.env.Now()}
 	}
+	askedAt := s.env.Now()
 	v, at, head, err := s.readOwnHead(ctx, tenure)
-	if err != nil {
+	if s.start.reading = s.since(askedAt); err != nil {
 		// An original could write no link in that time either.
 		if s.start.at = s.env.Now(); !errors.Is(err, errNewTenure) {
 			s.unhinderedAt = s.start.at

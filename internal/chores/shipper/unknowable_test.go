@@ -2,12 +2,14 @@ package shipper_test
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
 	"github.com/quarrystone/tamp/internal/proof/known"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -18,15 +20,38 @@ func acknowledges(c onebox.Table, upload onebox.Upload) bool {
 	return c.Ask(upload.Commit).GetVerdict().GetKind() == tampv1.VerdictKind_VERDICT_KIND_COMMITTED
 }
 
-// To the original, the writer has only given up.
+// To the original, the writer has only died.
 func TestKnownBugARollbackTakesAnImagesCommitAndItsOriginalSweepsTheUpload(t *testing.T) {
-	inCluster(t, onebox.Options{}, func(c onebox.Table) {
-		files, upload := c.Ingest(1), commitInAnImageAndRollBack(c, 0)
+	inCluster(t, lapsing(1), func(c onebox.Table) {
+		files, upload := c.Ingest(1), commitInAnImageAndRollBack(c, 0).Path
+		time.Sleep(lapsingLease)
+		c.WantFiles(kept, upload)
+		outliveABackup(c)
 		wantRestorable(c, files...)
 		c.WantFiles(kept, files...)
 		var wrong error
 		if len(c.Store.Paths(upload)) == 0 {
 			wrong = errors.New("an acknowledged upload was swept")
+		}
+		known.Bug(c.T, wrong)
+	})
+}
+
+// To the original, the store is only down. To the restore, which cannot reach it, the original is gone.
+func TestKnownBugAClusterThatNobodyReachesAcknowledgesChangesThatNoSalvageRepeats(t *testing.T) {
+	inCluster(t, onebox.Options{}, func(c onebox.Table) {
+		c.Ingest(1)
+		time.Sleep(aWhile)
+		mend := cutOff(c)
+		restored := c.Restore(fmt.Sprintf("%016x-latest", c.Genesis.GetClusterId()), &tampv1.TakeoverRequest{})
+		dropped := c.Ask(&wire.Command{Op: &wire.Command_DropTable{DropTable: &tampv1.DropTableRequest{Table: c.Name, Id: c.Info().GetId()}}})
+		restored.Stop()
+		mend()
+		time.Sleep(aWhile)
+		c.TakeOver(&tampv1.TakeoverRequest{})
+		var wrong error
+		if dropped != nil && dropped.GetRefusal() == nil && c.Info().GetFiles() == 1 {
+			wrong = errors.New("a drop was acknowledged after the restore, and is lost")
 		}
 		known.Bug(c.T, wrong)
 	})

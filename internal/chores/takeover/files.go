@@ -77,6 +77,9 @@ func (o Operator) CheckShard(ctx context.Context, shard chores.Shard, req *tampv
 	if err != nil {
 		return nil, err
 	}
+	if req.Adopting != nil {
+		return o.checkUploadsLostTo(ctx, shard, req.GetAdopting(), at)
+	}
 	versions := map[uint64]uint64{}
 	check, files, err := at.rollCall(ctx, func(yield func(*catalog.Image) bool) {
 		images(func(image *catalog.Image) bool {
@@ -104,7 +107,7 @@ func (o Operator) CheckShard(ctx context.Context, shard chores.Shard, req *tampv
 		}
 	}
 	if !h.store().SameObjects(at.location) && len(req.GetChecked()) == 0 {
-		missing, err := o.missingOfSalvage(ctx, &h, at)
+		missing, err := o.missingOfSalvage(ctx, h.lost, h.store(), at)
 		if err == nil {
 			err = o.addMissingOfFoundBackups(ctx, &h, at, missing)
 		}
@@ -132,24 +135,6 @@ func nameOfTag(h *wire.BackupHold) string {
 		return "of the last cold start or takeover"
 	}
 	return backup.IDOf(h).String()
-}
-
-// missingOfSalvage looks in another store for the uploads that wait for a salvage. It leaves out those that the present one is known to lack too.
-func (o Operator) missingOfSalvage(ctx context.Context, h *here, at place) (map[string]uint64, error) {
-	files, err := collector.RollCall(ctx, o.Env, at.store, h.lost)
-	if err != nil {
-		return nil, err
-	}
-	missing := maps.Collect(files.Unticked(h.lost))
-	if present, err := o.Open(h.store()); err == nil && len(missing) > 0 {
-		brief, cancel := context.WithTimeout(ctx, oldStorePatience)
-		defer cancel()
-		gone, _ := collector.Missing(brief, o.Env, present, missing)
-		for _, path := range gone {
-			delete(missing, path)
-		}
-	}
-	return missing, nil
 }
 
 // addMissingOfFoundBackups looks for the files of the backups that an upgrade found in the store. The catalog may never have had them.

@@ -4,12 +4,15 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"log/slog"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/chain"
+	"github.com/quarrystone/tamp/internal/chores/shipper"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
+	"github.com/quarrystone/tamp/internal/core/outbox"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -28,27 +31,74 @@ func (h *here) take(c *catalog.Catalog) {
 	*h = here{viewOf(c), c.Backups(), c.LostUploads()}
 }
 
-// NoteLeftStore returns the chore that gives such a store its note.
-func (o Operator) NoteLeftStore(shard chores.Shard) chores.Chore {
-	step := func(ctx context.Context) (time.Duration, error) {
-		var h here
-		if err := shard.Inspect(ctx, h.take); err != nil || h.recovery.GetLeft() == nil || h.chain.Phase() != chainstate.Open {
-			return time.Second, err
+// NoteLeftStore returns the chore that gives such a store its note. If that comes too late, status says so for as long as the
+// other copy's history is there.
+func (o Operator) NoteLeftStore(shard shipper.Shard, log *slog.Logger) chores.Chore {
+	return chores.Chore{Name: "noting a move in the old store", Step: (&noter{Operator: o, shard: shard, log: log}).next, Idle: time.Second}
+}
+
+type noter struct {
+	Operator
+	shard shipper.Shard
+	log   *slog.Logger
+	// The old store's last name at the last look.
+	last chain.Name
+}
+
+func (n *noter) next(ctx context.Context) (time.Duration, error) {
+	var h here
+	err := n.shard.Outbox(ctx, func(c *catalog.Catalog, o *outbox.Outbox) {
+		if h.take(c); o.ForkedIn != h.recovery.GetLeft().GetStore().GetEndpoint() {
+			o.ForkedIn = ""
 		}
-		left, endpoint := h.recovery.GetLeft(), h.store().GetEndpoint()
-		old, err := o.open(left.GetStore(), h.record.GetSettings().GetRoot(), o.chainID(&h.view))
-		if err != nil {
-			return noteEvery, err
-		}
-		brief, cancel := context.WithTimeout(ctx, oldStorePatience)
-		defer cancel()
-		if old.OfShard(h.shard).PutNote(brief, chain.Name(left.GetLink()), endpoint) != nil {
-			return noteEvery, nil // It may be gone for good.
-		}
-		_, err = o.step(ctx, h.shard, &wire.RecoveryStep{Step: &wire.RecoveryStep_Noted{Noted: left.GetLink()}})
+	})
+	if err != nil || h.recovery.GetLeft() == nil || h.chain.Phase() != chainstate.Open {
 		return time.Second, err
 	}
-	return chores.Chore{Name: "noting a move in the old store", Step: step, Idle: time.Second}
+	left := h.recovery.GetLeft()
+	old, err := n.open(left.GetStore(), h.record.GetSettings().GetRoot(), n.chainID(&h.view))
+	if err != nil {
+		return noteEvery, err
+	}
+	head := noteAndLook(ctx, old.OfShard(h.shard), chain.Name(left.GetLink()), h.store().GetEndpoint())
+	// The two addresses may lead to one store, so the head is judged by a later view.
+	if head == nil || n.shard.Read(ctx, h.take) != nil {
+		return noteEvery, nil //nolint:nilerr // The store may be gone for good.
+	}
+	if !h.owns(head) {
+		return noteEvery, n.warn(ctx, left.GetStore().GetEndpoint(), head.Link)
+	}
+	// Whoever made a claim may have looked for the note just before.
+	if head.Last != head.Link.Name && head.Last != n.last {
+		n.last = head.Last
+		return noteEvery, nil
+	}
+	_, err = n.step(ctx, h.shard, &wire.RecoveryStep{Step: &wire.RecoveryStep_Noted{Noted: left.GetLink()}})
+	return time.Second, err
+}
+
+// noteAndLook returns nil if the store fails.
+func noteAndLook(ctx context.Context, old chain.Folder, link chain.Name, endpoint string) *chain.Head {
+	brief, cancel := context.WithTimeout(ctx, oldStorePatience)
+	defer cancel()
+	if old.PutNote(brief, link, endpoint) != nil {
+		return nil
+	}
+	if head, err := old.Head(brief); err == nil {
+		return head
+	}
+	return nil
+}
+
+func (n *noter) warn(ctx context.Context, endpoint string, head chain.Link) error {
+	var known bool
+	err := n.shard.Outbox(ctx, func(_ *catalog.Catalog, o *outbox.Outbox) {
+		known, o.ForkedIn = o.ForkedIn == endpoint, endpoint
+	})
+	if err == nil && !known {
+		n.log.Error(catalog.DescribeFork(endpoint), "link", head.Name, "writer", head.Header.GetWriter())
+	}
+	return err
 }
 
 // OutdateNotes returns shard 0's chore that has an idle shard write a link after a note. A rehearsal may have left that note, and it

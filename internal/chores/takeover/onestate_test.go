@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"regexp"
 	"slices"
 	"sync/atomic"
@@ -376,24 +375,5 @@ func TestKnownBugATimeBetweenTheCopyOfABucketAndItsMoveIsRefused(t *testing.T) {
 		refusal := e.takeOver(&tampv1.TakeoverRequest{})
 		known.Bug(e.T, refusal)
 		wantRefusal(e.T, refusal, "it has none between")
-	})
-}
-
-// Nothing in the store tells that shard from an idle one.
-func TestKnownBugARestoreToATimeMissesTheCommitsOfAShardThatAloneWasCutOff(t *testing.T) {
-	t.Parallel()
-	inEstate(t, func(e *estate) {
-		saved := e.tables()
-		e.old.Before(e.noLinksOf(1))
-		e.tableIn(1).Ingest(1)
-		time.Sleep(aWhile)
-		then := time.Now()
-		time.Sleep(aWhile)
-		e.cutPower()
-		var wrong error
-		if e.restore(e.at(then)) == nil && maps.Equal(e.tables(), saved) {
-			wrong = errors.New("an earlier state passes for that time's")
-		}
-		known.Bug(e.T, wrong)
 	})
 }

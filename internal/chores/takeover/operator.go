@@ -49,6 +49,8 @@ type Operator struct {
 	CheckStore func(context.Context, *tampv1.CheckStoreRequest) (*tampv1.StoreCheck, error)
 	// Open is called for every use of a store, and none is ever closed.
 	Open func(*tampv1.Store) (Store, error)
+	// AskStrangers, if it is set, returns the statuses of the nodes at some addresses, with nil for this cluster's own and the silent.
+	AskStrangers func(ctx context.Context, addresses []string) []*tampv1.NodeStatus
 	// MembersKnow, if it is set, is a level that every member's release knows. A restore may rise to it.
 	MembersKnow uint32
 	// Unwatched leaves out the wait for another cluster's links, on which no rule relies.

@@ -216,7 +216,10 @@ func (p *plan) refuseRival(ctx context.Context) error {
 	if len(watched) == 0 || p.Unwatched {
 		return nil
 	}
-	return chores.Each(p.Env, len(watched), len(watched), func(i int) error { return p.watch(ctx, watched[i]) })
+	if err := chores.Each(p.Env, len(watched), len(watched), func(i int) error { return p.watch(ctx, watched[i]) }); err != nil {
+		return err
+	}
+	return p.refuseCutOff(ctx)
 }
 
 func (p *plan) watch(ctx context.Context, shard uint32) error {

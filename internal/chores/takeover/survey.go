@@ -85,7 +85,9 @@ func (p *plan) surveyShard(ctx context.Context, s *shardPlan, visit func(*catalo
 	case state == nil:
 		s.report.Files, err = p.CheckStore(ctx, &tampv1.CheckStoreRequest{Shard: s.shard, Store: p.target.location})
 	default:
-		s.report.Files, err = p.target.checkFiles(ctx, state.Images())
+		if s.report.Files, err = p.target.checkFiles(ctx, state.Images()); err == nil {
+			err = p.addMissingOfSalvage(ctx, s, state)
+		}
 	}
 	if err == nil {
 		s.report.Files.Checked, s.report.Files.Missing = nil, firstFew(s.report.Files.Missing)
@@ -196,16 +198,25 @@ func (p *plan) refuseUnfinishedRestore() error {
 	return nil
 }
 
-// refuseLateTime refuses a time after every head. Each shard alone would pass for idle since its own.
+// refuseLateTime refuses a time after every head, or after that of a shard which had more to save. Each alone would pass for idle since its own.
 func (p *plan) refuseLateTime() error {
-	var endMs int64
+	var lastMs int64
 	for _, s := range p.known() {
-		endMs = max(endMs, s.head.Header.GetTimeMs())
+		lastMs = max(lastMs, s.head.Header.GetTimeMs())
+	}
+	first, endMs, why := p.summaries[catalog.ClusterShard], lastMs, ""
+	for _, s := range p.known() {
+		if first == nil || p.req.GetGiveUpCommits() {
+			break
+		}
+		if wholeMs := chain.WholeUntil(s.head.Header, first.head.Header, first.chain, lastMs); wholeMs < endMs {
+			endMs, why = wholeMs, fmt.Sprintf("shard %d may have had commits that it could not save, so unless you add --give-up-commits, ", s.shard)
+		}
 	}
 	if p.point.atMs <= endMs {
 		return nil
 	}
-	return p.outOfReach(fmt.Errorf("%w: its history ends at %s", chain.ErrOutOfReach, showMs(endMs)))
+	return p.outOfReach(fmt.Errorf("%w: %sits history ends at %s", chain.ErrOutOfReach, why, showMs(endMs)))
 }
 
 func (p *plan) rewinds() (all []*wire.Rewound) {

@@ -49,13 +49,7 @@ func (e *estate) live() (r record) {
 		Table: imported.Name, Id: imported.Info().GetId(), Runs: []*tampv1.Run{{Files: []*tampv1.File{{Path: "outside/1", Bytes: 10, Rows: 1}}}},
 	}}})
 	e.write()
-	e.old.Before(e.noLinksOf(0, 1, 2))
-	r.upload = e.tableIn(0).Ingest(1)[0]
-	image := e.Image()
-	e.cutPower()
-	must(e.T, e.restore(e.latest()))
-	e.Stop()
-	e.Cluster = image.Start(e.T)
+	r.upload = e.loseAWrite()
 	must(e.T, e.takeOver(&tampv1.TakeoverRequest{}))
 
 	e.tableIn(0).Do(&wire.Command{Op: &wire.Command_CreateCredential{CreateCredential: &tampv1.CreateCredentialRequest{Name: "leaked", Role: tampv1.Role_ROLE_READER, Digest: make([]byte, 32)}}})
@@ -135,10 +129,7 @@ func procedures() []procedure {
 			return takingOver(e, "")
 		}},
 		{name: "a takeover", ready: func(e *estate, _ record) func() error {
-			image := e.Image()
-			must(e.T, e.restore(e.latest()))
-			e.Stop()
-			e.Cluster = image.Start(e.T)
+			e.loseToARestore()
 			return takingOver(e, "")
 		}},
 		{name: "a move, and then the old store", ready: moving},

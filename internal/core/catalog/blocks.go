@@ -199,9 +199,12 @@ func (c *Catalog) spend(b *block) {
 func (c *Catalog) closeBlock(b *block) {
 	if b.unspent > 0 {
 		c.waste.add(b.owner, int(b.unspent))
+		var first, last uint64
 		for counter := range c.unspentOf(b) {
 			c.verdicts.record(counter, lateVerdict, c.timeMs)
+			first, last = cmp.Or(first, counter), counter
 		}
+		c.noteLapse(first, last+1)
 	}
 	c.verdicts.record(b.counter, lateVerdict, c.timeMs)
 	s := &c.blocks

@@ -15,7 +15,15 @@ import (
 const phaseRetryMs = 200
 
 func init() {
-	register[*wire.Command_Chain]((*wire.Command).GetChain, command[*wire.ChainStep]{check: rules.CheckChainStep, apply: (*Catalog).chainStep})
+	register[*wire.Command_Chain]((*wire.Command).GetChain, command[*wire.ChainStep]{
+		check: rules.CheckChainStep, apply: (*Catalog).chainStep,
+		level: func(step *wire.ChainStep) uint32 {
+			if step.GetLag() != nil || step.GetSilentAfter() != "" {
+				return wire.Level4
+			}
+			return 0
+		},
+	})
 }
 
 // Chain returns what the shard knows of its chain. It never changes.
@@ -55,6 +63,8 @@ func (c *Catalog) chainStep(step *wire.ChainStep) *wire.Outcome {
 	case !c.chain.HasHeard(step.GetRollback()):
 		c.chain = c.chain.Hear(step.GetRollback())
 		c.spareUploads()
+	case !c.chain.HasHeardOfSilence(step.GetSilentAfter()):
+		c.hearOfSilence(step.GetSilentAfter())
 	default:
 		c.setChain(c.chain.Step(step))
 	}

@@ -91,7 +91,8 @@ type EarlierPass struct {
 func (c *Catalog) DueEarlierPass() *EarlierPass {
 	e := earlier.get(c)
 	if e.GetAsked() == e.GetEnded() {
-		if epoch := c.chain.GetEpoch(); epoch.GetNumber() == 0 && epoch.GetSparedBelow() == 0 || e.GetCountedIn() == c.firstCounter() {
+		epoch := c.chain.GetEpoch()
+		if spares := epoch.GetNumber() > 0 || epoch.GetSparedBelow() > 0 || c.doubtedTokens().any() || e.GetUploads().GetObjects() > 0; !spares || e.GetCountedIn() == c.firstCounter() {
 			return nil
 		}
 		if open := c.openTokens(); slices.ContainsFunc(slices.Concat(open.leases, open.unspent), func(counter uint64) bool { return counter < c.firstCounter() }) {

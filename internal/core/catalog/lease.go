@@ -295,6 +295,9 @@ func (c *Catalog) decline(owner uint64, req *tampv1.DeclineRequest) *wire.Outcom
 func (c *Catalog) expire(req *wire.Expire) *wire.Outcome {
 	if l := c.leases.find(req.GetCounter()); l != nil && l.deadlineMs <= c.timeMs {
 		c.totals.ExpiredLeases++
+		if l.kind == wire.LeaseKind_LEASE_KIND_INGEST {
+			c.noteLapse(l.counter, l.counter+1)
+		}
 		c.noteLost(l)
 		c.abandon(l, failure(expiryReason))
 	} else if b, open := c.blocks.byCounter.Get(req.GetCounter()); open && b.deadlineMs <= c.timeMs {

@@ -18,7 +18,7 @@ var salvage = registerRecord[wire.Salvage]("salvage", nil)
 func (c *Catalog) inheritLost(local *Catalog) {
 	had, brought, u := salvage.get(c), salvage.get(local), unsettled.of(local)
 	ingests := u.ingests.unpacked()
-	shared := u.sharedWith(c)
+	shared := u.sharedWith(c.epochsInALink())
 	// Other copies of the shard may be compared with this history later, when its epoch has ended.
 	unsettled.of(c).epochs = c.epochsInALink()
 	tail := ingests[ingests.after(shared):]

@@ -1,7 +1,9 @@
 package catalog
 
 import (
+	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/core/cluster"
@@ -60,6 +62,12 @@ func (c *Catalog) noteLeft(link string) {
 	}
 }
 
+// DescribeFork tells an operator of a store that got its note too late.
+func DescribeFork(endpoint string) string {
+	return fmt.Sprintf("another copy of this cluster has gone on in %s, which this one has left. Each lacks the other's later commits, exports and revocations. "+
+		`Stop that copy, do not empty that store yet, and see "If both stores went on" in the guide to recovery`, endpoint)
+}
+
 // storeMayHaveMoved reports whether a program may have been set up with another store: it has moved, or the cluster
 // may have been restored from a copy of it.
 func (c *Catalog) storeMayHaveMoved() bool {
@@ -93,7 +101,20 @@ func (im *Image) NeededFiles(yield func(string, uint64) bool) {
 
 // LostUploads yields the path and the size of each file that waits for a salvage. Any goroutine may use it.
 func (c *Catalog) LostUploads() iter.Seq2[string, uint64] {
-	root, lists := c.Settings().GetRoot(), salvage.get(c).GetLists()
+	return uploadsOf(c.Settings().GetRoot(), salvage.get(c).GetLists())
+}
+
+// IngestMarks is for a state that a link ends with. It has what UploadsLostTo needs of that.
+func (c *Catalog) IngestMarks() *wire.Unsettled { return &wire.Unsettled{Epochs: c.epochsInALink()} }
+
+// UploadsLostTo is LostUploads with those that the adoption of another state would add.
+func (c *Catalog) UploadsLostTo(marks *wire.Unsettled) iter.Seq2[string, uint64] {
+	u := unsettled.of(c)
+	ingests := u.ingests.unpacked()
+	return uploadsOf(c.Settings().GetRoot(), slices.Concat(salvage.get(c).GetLists(), c.byTable(ingests[ingests.after(u.sharedWith(marks.GetEpochs())):])))
+}
+
+func uploadsOf(root string, lists []*wire.LostIngests) iter.Seq2[string, uint64] {
 	return func(yield func(string, uint64) bool) {
 		for _, list := range lists {
 			for _, in := range list.GetIngests() {

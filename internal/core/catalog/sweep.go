@@ -15,6 +15,7 @@ type Sweep struct {
 	root        string
 	incarnation uint32
 	issued      issuedTokens
+	doubted     doubtedTokens
 	lastTable   TableID
 	open        openTokens
 	images      map[TableID]*Image
@@ -26,7 +27,7 @@ type Sweep struct {
 // Sweep prepares to judge objects of some tables. It costs a visit to every open token.
 func (c *Catalog) Sweep(tables []TableID) *Sweep {
 	s := &Sweep{
-		root: c.Settings().GetRoot(), incarnation: c.Incarnation(), issued: c.sweptTokens(), lastTable: c.LastTable(),
+		root: c.Settings().GetRoot(), incarnation: c.Incarnation(), issued: c.sweptTokens(), doubted: c.doubtedTokens(), lastTable: c.LastTable(),
 		open: c.openTokens(), images: map[TableID]*Image{}, claims: map[TableID]*wire.OldClaim{},
 	}
 	for _, id := range tables {
@@ -61,6 +62,9 @@ func (s *Sweep) parse(path string) (n rules.ObjectName, closed bool) {
 	n, ok := rules.ParsePath(s.root, path)
 	// A block's token may have gone to a table that only another copy of the cluster has made.
 	issued := n.Incarnation == s.incarnation && s.issued.has(n.Counter) && n.Table <= s.lastTable
+	if s.earlier && s.doubted.has(n.Counter) {
+		issued = false
+	}
 	return n, ok && issued != s.earlier && s.images[n.Table] != nil && !s.open.has(n.Counter) && whyClaimed(s.claims[n.Table], n.Counter) == nil
 }
 
@@ -76,7 +80,7 @@ func (s *Sweep) Orphans(paths []string) []string {
 	keys := make([]key, len(paths))
 	tables := map[TableID]*Image{}
 	for i, path := range paths {
-		if n, closed := s.parse(path); closed {
+		if n, closed := s.parse(path); closed && (s.earlier || !s.doubted.has(n.Counter)) {
 			keys[i] = key{n.Table, Origin{Incarnation: n.Incarnation, Counter: n.Counter}, n.Name}
 			candidates[keys[i]] = true
 			tables[n.Table] = s.images[n.Table]
@@ -161,6 +165,7 @@ func (c *Catalog) Unknown(table TableID, paths []string) func() []string {
 	if image == nil {
 		return func() []string { return paths }
 	}
+	doubted := c.doubtedTokens()
 	return func() []string {
 		// A path under a token of this epoch is live, garbage, an orphan or still being written.
 		doubtful := map[rules.ObjectName]bool{}
@@ -168,7 +173,7 @@ func (c *Catalog) Unknown(table TableID, paths []string) func() []string {
 		for _, path := range paths {
 			n, ok := rules.ParsePath(root, path)
 			ok = ok && n.Table == table
-			if !ok || n.Incarnation != incarnation || !issued.has(n.Counter) {
+			if !ok || n.Incarnation != incarnation || !issued.has(n.Counter) || doubted.has(n.Counter) {
 				unknown, doubtful[n] = append(unknown, path), true
 			}
 		}

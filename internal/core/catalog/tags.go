@@ -72,6 +72,7 @@ func (c *Catalog) endHolds(ends func(*wire.BackupHold) bool) {
 		ended := ends(h)
 		if ended {
 			b.HighestEnded = max(b.HighestEnded, h.Number)
+			c.forgetSilences(h.Number)
 		}
 		return ended
 	})

@@ -147,8 +147,8 @@ func (c *Catalog) epochsInALink() []*wire.IngestsOfEpoch {
 }
 
 // sharedWith returns how many of this history's first ingests the head of a chain is sure to have had, or were never acknowledged.
-func (u *unsettledIngests) sharedWith(head *Catalog) uint64 {
-	shared, theirs := u.settled, head.epochsInALink()
+func (u *unsettledIngests) sharedWith(theirs []*wire.IngestsOfEpoch) uint64 {
+	shared := u.settled
 	for _, mine := range u.epochsNow() {
 		i := slices.IndexFunc(theirs, func(e *wire.IngestsOfEpoch) bool { return e.FirstCounter == mine.FirstCounter })
 		if i < 0 {

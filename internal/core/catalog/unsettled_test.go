@@ -98,7 +98,7 @@ func TestAStaleCopyListsNothingThatItsOriginalHasSinceDeleted(t *testing.T) {
 		} else {
 			original.do(original.beginIngest(1))
 		}
-		if shared := unsettled.of(stale.Catalog).sharedWith(original.Catalog); shared != 1 {
+		if shared := unsettled.of(stale.Catalog).sharedWith(original.epochsInALink()); shared != 1 {
 			t.Errorf("an original that stops (%t) shares %d ingests with its copy", stops, shared)
 		}
 	}
@@ -114,7 +114,7 @@ func TestAStaleCopyListsNothingThatAnAdoptedHeadHad(t *testing.T) {
 	heir := original.fork(t)
 	heir.inheritLost(stale.fork(t).Catalog)
 	heir.do(heir.coldStart(2))
-	if shared := unsettled.of(stale.Catalog).sharedWith(heir.fork(t).Catalog); shared != 1 {
+	if shared := unsettled.of(stale.Catalog).sharedWith(heir.fork(t).epochsInALink()); shared != 1 {
 		t.Errorf("the heir of its original shares %d ingests with a copy", shared)
 	}
 }

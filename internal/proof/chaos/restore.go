@@ -118,7 +118,11 @@ func (r *run) scanRestored(ctx context.Context, restored *local.Cluster) error {
 }
 
 // deleteBackup deletes every backup, and makes a new one. That holds only live files.
+// It first makes one, with which go the uploads that were spared after an outage.
 func (r *run) deleteBackup(ctx context.Context) error {
+	if err := r.awaitNewBackup(ctx); err != nil {
+		return err
+	}
 	held, err := r.operator.HeldBackups(ctx)
 	for _, b := range held.GetBackups() {
 		err = errors.Join(err, r.operator.DeleteBackup(ctx, &tampv1.DeleteBackupRequest{Id: b.GetId(), Exported: true}))
@@ -126,6 +130,10 @@ func (r *run) deleteBackup(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("deleting the backups: %w", err)
 	}
+	return r.awaitNewBackup(ctx)
+}
+
+func (r *run) awaitNewBackup(ctx context.Context) error {
 	return await(ctx, patience, time.Second, 11, "no backup", func(ctx context.Context) error {
 		_, err := r.operator.CreateBackup(ctx)
 		return err

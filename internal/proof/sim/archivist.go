@@ -17,6 +17,8 @@ type archivist struct {
 	*client
 	making   *task
 	madeLast bool
+	// covered counts the silences from before that last backup.
+	covered int
 	// awaited has the calls that are making a backup, by request.
 	awaited map[uint64]*task
 }
@@ -29,11 +31,13 @@ func (a *archivist) rest() {
 		if a.plan.archiving && !a.weather.healed && a.oneIn(2) && (!a.making.underWay() || a.oneIn(4)) {
 			a.making = a.operate("a backup", a.create)
 		}
-		// After a fork a shard may have another register's tags, which end with the next backup.
-		if a.forked && a.weather.tidying && !a.madeLast && !a.making.underWay() {
+		// After a fork a shard may have another register's tags, which end with the next backup. Uploads that a silence has spared go with it.
+		if silences := a.silences; (a.forked && !a.madeLast || silences > a.covered) && a.weather.tidying && !a.making.underWay() {
 			a.making = a.operate("a last backup", func(ctx context.Context, by agent) error {
 				err := a.create(ctx, by)
-				a.madeLast = err == nil
+				if a.madeLast = err == nil; a.madeLast {
+					a.covered = silences
+				}
 				return err
 			})
 		}

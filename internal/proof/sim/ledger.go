@@ -11,6 +11,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/proof/check"
 	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // This file holds each store to the chain's promises, whichever history acts on it:
@@ -44,8 +45,12 @@ type ledger struct {
 	// droppedFrom holds the names of the tables for which any drop, or retention, was sent.
 	droppedFrom []string
 	rewinds     []rewind
+	// wentFurtherBack holds the restores whose operator took an earlier time, at which every shard had saved its commits.
+	wentFurtherBack map[*tampv1.CheckRestoreRequest]bool
 	// uploadsGivenUp says that an operator has asked to remove the uploads of earlier epochs.
 	uploadsGivenUp bool
+	// silences counts the times that a replica has heard of one.
+	silences int
 
 	// tagStates holds those that have been loaded. completed holds the backups that any history has completed, but for those
 	// of epochs, and letGo those whose deletion has been asked for.
@@ -66,7 +71,7 @@ func newLedger(u *universe) ledger {
 		archive: &store{universe: u, own: map[string][]byte{}}, links: map[string]*link{}, cuts: map[string]uint64{}, uploaded: map[string]*object{},
 		owed: map[uint64]*owedRow{}, holders: map[uint64][]string{}, takenBack: map[uint64]bool{}, givenUp: map[uint64]bool{}, revocations: map[string]bool{},
 		tagStates: map[string]*catalog.Catalog{}, completed: map[backup.ID]bool{}, letGo: map[backup.ID]bool{}, exports: map[backup.ID]bool{},
-		parted: map[uint32]bool{}, mayPart: map[uint32]bool{},
+		parted: map[uint32]bool{}, mayPart: map[uint32]bool{}, wentFurtherBack: map[*tampv1.CheckRestoreRequest]bool{},
 	}
 }
 

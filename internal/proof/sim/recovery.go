@@ -56,7 +56,7 @@ func (w *world) heed(req *tampv1.TakeoverRequest, at *store, err error) bool {
 	switch advises := func(flag string) bool { return strings.Contains(string(refusal), flag) }; {
 	case !refused || advises("cannot be read"): // No simulated store is gone for good.
 		return false
-	case advises("left half done") && len(w.rewinds) > 0 && !req.GetGiveUpCommits():
+	case advises("left half done") && slices.ContainsFunc(w.rewinds, func(r rewind) bool { return !r.by.opened }) && !req.GetGiveUpCommits():
 		w.reach("half of a restore is accepted")
 		req.GiveUpCommits = true
 	case advises("--give-up-commits"):
@@ -192,7 +192,7 @@ func (w *world) restore(from *store, req *tampv1.CheckRestoreRequest, started fu
 		procedures.Genesis, procedures.Cluster = nil, nil
 		req.Settings, req.Takeover = &tampv1.Settings{Root: root, Store: from.address}, &tampv1.TakeoverRequest{AcceptDataLoss: true}
 		plan, err := procedures.CheckRestore(ctx, req)
-		for ; heedLastTime(req, err) || spare.heed(req.GetTakeover(), from, err); plan, err = procedures.CheckRestore(ctx, req) {
+		for ; from.heedLastTime(req, err) || spare.heed(req.GetTakeover(), from, err); plan, err = procedures.CheckRestore(ctx, req) {
 			from = cmp.Or(w.storeAt(&tampv1.Store{Endpoint: req.GetTakeover().GetMovedTo()}), from)
 		}
 		if ctx.Err() != nil {
@@ -219,13 +219,17 @@ func (w *world) restore(from *store, req *tampv1.CheckRestoreRequest, started fu
 }
 
 // heedLastTime asks for the last time that the store has, if a refusal names that.
-func heedLastTime(req *tampv1.CheckRestoreRequest, refusal error) bool {
-	_, text, _ := strings.Cut(fmt.Sprint(refusal), "its history ends at ")
+func (s *store) heedLastTime(req *tampv1.CheckRestoreRequest, refusal error) bool {
+	why, text, _ := strings.Cut(fmt.Sprint(refusal), "its history ends at ")
 	last, err := backup.ParseTime(text)
-	if err == nil {
-		req.AtUnixMs = last.UnixMilli()
+	if err != nil {
+		return false
 	}
-	return err == nil
+	if req.AtUnixMs = last.UnixMilli(); strings.Contains(why, "could not save") {
+		s.reach("a time is refused for one shard's sake")
+		s.wentFurtherBack[req] = true
+	}
+	return true
 }
 
 // outside returns a place for what runs on no machine of any history.

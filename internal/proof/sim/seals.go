@@ -65,3 +65,12 @@ func (s *store) wasLeftInATakeover(l *link) bool {
 	}
 	return true
 }
+
+// rightlyWarnsOfFork reports whether a leader names the store that it has left, and that has its note and another history's head.
+func (h *host) rightlyWarnsOfFork() bool {
+	left := h.shard.Catalog().Recovery().GetLeft()
+	old := h.storeAt(left.GetStore())
+	_, noted := old.own[fmt.Sprintf("%s/chain/%016x/left/%d/%s", root, h.chainID(), h.group.id, left.GetLink())]
+	head := old.heads[h.group.id]
+	return noted && head != nil && !h.chain.Owns(head.name) && h.shard.Status().GetChain().GetForkedIn() == left.GetStore().GetEndpoint()
+}

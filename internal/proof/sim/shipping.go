@@ -75,6 +75,10 @@ func (h *host) inspectChain() {
 	if h.leads() && (leaves || state.HasLost()) {
 		h.group.warnedAt = h.now
 	}
+	if state.GetSilentAfter() != before.GetSilentAfter() {
+		h.reach("shard 0 was silent")
+		h.silences++
+	}
 	if state.GetHeldUp() != "" {
 		h.reach("a migration waits for an operator")
 	}
@@ -181,7 +185,7 @@ func (w *world) unshipped(leader *host) string {
 	switch {
 	case status.GetPhase() != chainstate.Open || status.GetStoreFull() || status.GetUnsettledMs() > 0 || head == nil:
 		return fmt.Sprintf("%v has not settled its chain: %v", leader, status)
-	case leader.shard.Catalog().Recovery().GetLeft() != nil:
+	case leader.shard.Catalog().Recovery().GetLeft() != nil && !leader.rightlyWarnsOfFork():
 		return fmt.Sprintf("%v has left no note in its old store", leader)
 	case !maps.Equal(w.stateAt(head).live, liveFiles(leader.shard.Catalog())):
 		return fmt.Sprintf("%v has other files than the head, %v", leader, head)

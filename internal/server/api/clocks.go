@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// otherClocks is a retention.Witnesses.
-func (s *Service) otherClocks(ctx context.Context) (times []time.Time, asked int) {
+// MembersClocks returns the times of the other members that answer, and how many were asked.
+func (s *Service) MembersClocks(ctx context.Context) (times []time.Time, asked int) {
 	for _, status := range s.Statuses(ctx) {
 		switch {
 		case status == nil:
@@ -15,6 +15,12 @@ func (s *Service) otherClocks(ctx context.Context) (times []time.Time, asked int
 			times, asked = append(times, time.UnixMilli(status.UnixMs)), asked+1
 		}
 	}
+	return times, asked
+}
+
+// otherClocks is a retention.Witnesses.
+func (s *Service) otherClocks(ctx context.Context) ([]time.Time, int) {
+	times, asked := s.MembersClocks(ctx)
 	// The store settles it for a member that is alone, or one of two.
 	if s.node.Genesis().GetSettings().GetStore().GetEndpoint() == "" || asked >= 2 {
 		return times, asked

@@ -12,6 +12,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/takeover"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/server/overview"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -26,7 +27,7 @@ const (
 // Operator returns the procedures of recovery, as this node runs them.
 func (s *Service) Operator() takeover.Operator {
 	open := func(config *tampv1.Store) (takeover.Store, error) { return s.OpenStore(config) }
-	return takeover.Operator{Env: s.machine(), Genesis: s.node.Genesis(), Cluster: s, CheckStore: s.CheckStore, Open: open}
+	return takeover.Operator{Env: s.machine(), Genesis: s.node.Genesis(), Cluster: s, CheckStore: s.CheckStore, Open: open, AskStrangers: s.askStrangers}
 }
 
 // statusOfProcedure turns the error of such a procedure into a status.
@@ -138,7 +139,8 @@ func (s *Service) Override(ctx context.Context, req *tampv1.OverrideRequest) (*t
 	if refusal, refused := errors.AsType[takeover.Refusal](err); refused {
 		err = "nothing was changed, because " + refusal
 	}
-	if err == nil {
+	// Otherwise this repeats an override that was cut short before its takeover.
+	if err == nil && (len(survivors) > 0 || !overview.AwaitsTakeover(s.node.Status())) {
 		err = s.node.Override(ctx)
 	}
 	if err != nil {

@@ -25,8 +25,10 @@ func chainWarnings(all []*tampv1.ShardStatus) (warnings []string) {
 		chain := s.GetChain()
 		waitsForAnother := chain.GetPhase() == chainstate.Halted && lost || chain.GetPhase() == chainstate.Migrating && heldUp && chain.GetHeldUp() == ""
 		if phase := chain.GetPhase(); phase != chainstate.Open && !phases[phase] && !waitsForAnother {
-			text := catalog.DescribePhase(s.Shard, chain)
-			phases[phase], warnings = true, append(warnings, strings.ToUpper(text[:1])+text[1:]+".")
+			phases[phase], warnings = true, append(warnings, sentence(catalog.DescribePhase(s.Shard, chain)))
+		}
+		if text := sentence(catalog.DescribeFork(chain.GetForkedIn())); chain.GetForkedIn() != "" && !slices.Contains(warnings, text) {
+			warnings = append(warnings, text)
 		}
 		for _, fault := range chain.GetFaults() {
 			warnings = append(warnings, fmt.Sprintf("Shard %d passes over an object in its chain's folder. %s.", s.Shard, fault))
@@ -50,4 +52,11 @@ func chainWarnings(all []*tampv1.ShardStatus) (warnings []string) {
 		text += fmt.Sprintf(" The cause: %s.", worst.GetTrouble())
 	}
 	return append(warnings, text+` See "Changes are not reaching the store" in the runbook.`)
+}
+
+func sentence(text string) string { return strings.ToUpper(text[:1]) + text[1:] + "." }
+
+// AwaitsTakeover reports whether one of a node's replicas does, as after an override.
+func AwaitsTakeover(node *tampv1.NodeStatus) bool {
+	return slices.ContainsFunc(node.GetShards(), func(s *tampv1.ShardStatus) bool { return s.GetChain().GetPhase() == chainstate.AwaitingTakeover })
 }

@@ -242,9 +242,9 @@ func (s *Store) Delete(ctx context.Context, paths []string) map[string]error {
 }
 
 // Now costs a listing.
-func (s *Store) Now(ctx context.Context, prefix string) (time.Time, error) {
-	err := s.request(ctx, Request{"LIST", prefix}, func(Disk) error { return nil })
-	return time.Now(), err
+func (s *Store) Now(ctx context.Context, prefix string) (now time.Time, err error) {
+	err = s.request(ctx, Request{"LIST", prefix}, func(Disk) error { now = time.Now(); return nil })
+	return now, err
 }
 
 // ListMultiparts finds none.

@@ -1,0 +1,53 @@
+package shipper
+
+import (
+	"context"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/chores/chain"
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/chainstate"
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// While shard 0 writes no link, a twin can win the store and acknowledge an ingest that this cluster began. If the store is
+// then rolled back, that silence is the only sign. So each shard that hears of it spares the uploads whose writers have vanished.
+
+// SilenceMessage is what the leader of shard 0 then logs.
+const SilenceMessage = "nothing was saved to the store for a while, so the uploads of writers that vanished meanwhile are not swept"
+
+// noteSilence precedes the link that follows a head.
+func (s *Shipper) noteSilence(ctx context.Context, v view, head chain.Link) error {
+	silent := s.nowMs()-head.Header.GetTimeMs() >= watch.Milliseconds()
+	// A new epoch has spared all earlier uploads, and a new store has only a copy of the chain.
+	resumes := v.Phase() != chainstate.Arriving && v.IsSettled(v.GetEpoch().GetLink())
+	if !silent || !resumes || s.id != catalog.ClusterShard || v.level < wire.Level4 || v.HasHeardOfSilence(string(head.Name)) {
+		return nil
+	}
+	s.log.Info(SilenceMessage)
+	return s.tellOfSilence(ctx, s.id, string(head.Name))
+}
+
+func (s *Shipper) tellOfSilence(ctx context.Context, shard uint32, after string) error {
+	_, err := chores.LogChain(ctx, s.shard, shard, &wire.ChainStep{Step: &wire.ChainStep_SilentAfter{SilentAfter: after}})
+	return err
+}
+
+// A silenceTeller is shard 0's chore that tells the others soon, so that they do not spare later uploads too.
+type silenceTeller struct {
+	*Shipper
+	told string
+}
+
+func (t *silenceTeller) step(ctx context.Context) (time.Duration, error) {
+	v, err := t.view(ctx)
+	if err != nil || v.GetSilentAfter() == t.told || v.GetSilentAfter() == "" {
+		return time.Second, err
+	}
+	t.told = v.GetSilentAfter()
+	return time.Second, t.eachOtherShard(func(other uint32) error {
+		_ = t.tellOfSilence(ctx, other, t.told) // One that is down asks before it sweeps.
+		return nil
+	})
+}

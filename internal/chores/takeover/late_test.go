@@ -1,0 +1,56 @@
+package takeover_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+func TestARestoreToATimeIsRefusedIfAShardAloneWasCutOff(t *testing.T) {
+	t.Parallel()
+	for shard := range uint32(2) {
+		t.Run(fmt.Sprint("shard ", shard), func(t *testing.T) {
+			t.Parallel()
+			inEstate(t, func(e *estate) {
+				saved, idle := e.tables(), time.Now().Add(time.Second)
+				time.Sleep(aMoment)
+				e.old.Before(e.noLinksOf(shard))
+				e.tableIn(shard).Ingest(1)
+				then := time.Now().Add(time.Second)
+				time.Sleep(aMoment)
+				e.tableIn(2).Ingest(1)
+				time.Sleep(aMoment)
+				e.cutPower()
+				wantRefusal(e.T, e.restore(e.at(then)), fmt.Sprintf("shard %d may have had commits", shard))
+				stopped := e.old.Copy()
+				must(e.T, e.takeOver(&tampv1.TakeoverRequest{GiveUpCommits: true}))
+				e.wantTables(saved)
+
+				e.Stop()
+				e.old.Mount(stopped)
+				must(e.T, e.restore(e.latest()))
+				wantRefusal(e.T, e.restore(e.at(then.Add(10*time.Second))), "it has none between")
+				must(e.T, e.restore(e.at(idle)))
+				e.wantTables(saved)
+			})
+		})
+	}
+}
+
+func TestAShardThatHasCaughtUpPassesForIdleAgain(t *testing.T) {
+	t.Parallel()
+	inEstate(t, func(e *estate) {
+		e.old.Before(e.noLinksOf(1))
+		e.tableIn(1).Ingest(1)
+		time.Sleep(aMoment)
+		e.old.Before(nil)
+		saved, then := e.tables(), time.Now().Add(aMoment)
+		time.Sleep(2 * aMoment)
+		e.loseDisks(onebox.Endpoint, e.at(then))
+		must(e.T, e.takeOver(&tampv1.TakeoverRequest{}))
+		e.wantTables(saved)
+	})
+}

@@ -1,0 +1,47 @@
+package takeover
+
+import (
+	"context"
+	"slices"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/chainstate"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// refuseCutOff asks the members of the cluster that wrote shard 0's head. One that is cut off from the store looks stopped
+// there, and would go on acknowledging commits after it has lost.
+func (p *plan) refuseCutOff(ctx context.Context) error {
+	if p.AskStrangers == nil {
+		return nil
+	}
+	head, err := p.target.OfShard(catalog.ClusterShard).Head(ctx)
+	if err != nil {
+		return p.target.cannotRead(err)
+	}
+	where, leader := head.Link.Header.GetWhereabouts(), ""
+	for i, node := range p.AskStrangers(ctx, where.GetAddresses()) {
+		switch {
+		case node.GetGenesis().GetClusterId() != where.GetCluster():
+		case p.goesOnElsewhere(node, head.Link.Header):
+			return nil
+		case slices.ContainsFunc(node.GetShards(), func(s *tampv1.ShardStatus) bool {
+			return s.GetLeader() == node.GetId() && s.GetChain().GetPhase() == chainstate.Open
+		}):
+			leader = where.GetAddresses()[i]
+		}
+	}
+	if leader == "" {
+		return nil
+	}
+	return refusef(`another cluster is still running on this store: its member at %q takes writes, though it does not save them here. `+
+		`Mend its way to the store, or stop all its members. For a rehearsal beside it, use "tamp clone"`, leader)
+}
+
+// goesOnElsewhere reports whether the target is only a copy of the store in which a node has saved later links.
+func (p *plan) goesOnElsewhere(node *tampv1.NodeStatus, head *wire.LinkHeader) bool {
+	return !node.GetSettings().GetStore().SameObjects(p.target.location) && slices.ContainsFunc(node.GetShards(), func(s *tampv1.ShardStatus) bool {
+		return s.GetShard() == catalog.ClusterShard && s.GetChain().GetSettledLink() > head.GetName()
+	})
+}

@@ -1,0 +1,76 @@
+package takeover
+
+import (
+	"context"
+	"iter"
+	"maps"
+
+	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/chores/collector"
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// The uploads that wait for a salvage are in no table, and must come along to another store all the same.
+
+// missingOfSalvage looks for them there. It leaves out those that the store which is being left, if one is given, is known to lack too.
+func (o Operator) missingOfSalvage(ctx context.Context, uploads iter.Seq2[string, uint64], leaving *tampv1.Store, at place) (map[string]uint64, error) {
+	files, err := collector.RollCall(ctx, o.Env, at.store, uploads)
+	if err != nil {
+		return nil, err
+	}
+	missing := maps.Collect(files.Unticked(uploads))
+	if len(missing) == 0 || leaving == nil {
+		return missing, nil
+	}
+	if present, err := o.Open(leaving); err == nil {
+		brief, cancel := context.WithTimeout(ctx, oldStorePatience)
+		defer cancel()
+		gone, _ := collector.Missing(brief, o.Env, present, missing)
+		for _, path := range gone {
+			delete(missing, path)
+		}
+	}
+	return missing, nil
+}
+
+func (o Operator) noteMissingOfSalvage(ctx context.Context, check *tampv1.StoreCheck, uploads iter.Seq2[string, uint64], leaving *tampv1.Store, at place) error {
+	missing, err := o.missingOfSalvage(ctx, uploads, leaving, at)
+	for path := range missing {
+		noteMissing(check, path)
+	}
+	return cannotReadIf(at, err)
+}
+
+// addMissingOfSalvage is for a shard that adopts a state. Either may come from another store than the target.
+func (p *plan) addMissingOfSalvage(ctx context.Context, s *shardPlan, state *catalog.Catalog) error {
+	if s.old == nil && state.ChainStore().SameObjects(p.target.location) {
+		return nil
+	}
+	check := s.report.Files
+	if err := p.noteMissingOfSalvage(ctx, check, state.LostUploads(), s.old, p.target); err != nil || s.old == nil || catalog.IsUnborn(s.recovery) {
+		return err
+	}
+	marks, err := state.IngestMarks().MarshalVT()
+	if err != nil {
+		return err
+	}
+	own, err := p.CheckStore(ctx, &tampv1.CheckStoreRequest{Shard: s.shard, Store: p.target.location, Adopting: marks})
+	check.MissingFiles, check.Missing = check.MissingFiles+own.GetMissingFiles(), append(check.Missing, own.GetMissing()...)
+	return err
+}
+
+// checkUploadsLostTo is CheckShard for a shard that is to adopt a state.
+func (o Operator) checkUploadsLostTo(ctx context.Context, shard chores.Shard, adopting []byte, at place) (*tampv1.StoreCheck, error) {
+	marks, check := &wire.Unsettled{}, &tampv1.StoreCheck{}
+	if err := marks.UnmarshalVT(adopting); err != nil {
+		return nil, refusef("the request's adopting cannot be read: %v", err)
+	}
+	var uploads iter.Seq2[string, uint64]
+	var leaving *tampv1.Store
+	if err := shard.Read(ctx, func(c *catalog.Catalog) { uploads, leaving = c.UploadsLostTo(marks), c.ChainStore() }); err != nil {
+		return nil, err
+	}
+	return check, o.noteMissingOfSalvage(ctx, check, uploads, leaving, at)
+}

@@ -1,0 +1,17 @@
+# A recovery went ahead beside a cluster that was cut off from its store
+
+**Found by** a model, reading the code, and then shown on the real programs. A cluster lost its way to the store, and went on acknowledging commits, as promised. A restore saw no new link and took the store. A salvage brings back only plain ingests.
+
+**Cause.** A recovery judged by the store alone whether the old cluster runs.
+
+**Fix.** Shard 0's links have the members' addresses. A restore, an override or a takeover asks there, and is refused while some shard of that cluster has a leader and takes writes. A copy of the bucket, whose original has gone on, is still fine.
+
+**Cost.** Up to 3 s, if the old machines are silent. The addresses in each link of shard 0.
+
+**Test.** `TestARestoreIsRefusedBesideAClusterThatIsCutOffFromTheStore`.
+
+## Still open
+
+The old cluster may be out of the recovery's reach too, or be paused and resume. To it, that is the same as a store that is down, where promise 1 has it acknowledge commits. To the recovery, it is the same as a cluster that has burnt, where promise 1 has it restore. No design does both and avoids the loss.
+
+`TestKnownBugAClusterThatNobodyReachesAcknowledgesChangesThatNoSalvageRepeats` shows what is left.
