@@ -17,6 +17,6 @@ The same model found four limits that fell on the wrong party.
 | A relay gave up on a listing of the past beside a slow store | The replica sends its headers first | The same |
 | The balancer gave shards back to a member whose reads hung | Such a read counts as a stall | `TestALeaderWhoseReadsHangSaysSoAndHandsOver` |
 
-**Options.** A bound in each leader would multiply by the shards, and could only drop results. Refusing a listing that has no room would fail sound followers.
+**Options.** A bound in each leader would multiply by the shards, and could only drop results. Refusing a listing that has no room would fail sound followers. At first a listing kept its room while it met large runs, and a model showed that 24 steady readers then held up another for 30 s. It now lapses after 1 s: `TestSteadyReadersOfLargeRunsKeepNobodyWaiting`.
 
 **Cost.** A lock for each answer over gRPC. One client encodes at most some tens of very large runs at once.

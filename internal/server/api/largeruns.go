@@ -21,8 +21,8 @@ const (
 	largePackedBytes = 64 << 10
 	// Its encodings and their copies take about twice this many times a run's packed size.
 	packedGrowth = 12
-	// A listing that has met no large run for so long gives the room back. If its reader is slow, intake.Stalls counts it.
-	roomLapse = 2 * time.Second
+	// A longer listing gives the room back after this long, so that steady readers keep nobody waiting. intake.Stalls counts it by then.
+	roomLapse = time.Second
 )
 
 // largeRuns is the room for a node's listings. The zero value is ready.
@@ -56,7 +56,6 @@ func (l *largeRuns) outermost(ctx context.Context) context.Context {
 
 // roomFor returns what one listing calls before it encodes so many packed bytes.
 func (l *largeRuns) roomFor(stream grpc.ServerStream) func(packedBytes int) error {
-	var lapse *time.Timer
 	fits, release := largePackedBytes, func() {}
 	return func(packedBytes int) error {
 		if packedBytes > fits {
@@ -71,10 +70,8 @@ func (l *largeRuns) roomFor(stream grpc.ServerStream) func(packedBytes int) erro
 				return statusOfFault(err)
 			}
 			fits, release = 2*packedBytes, sync.OnceFunc(taken)
-			lapse = time.AfterFunc(roomLapse, release)
+			time.AfterFunc(roomLapse, release)
 			context.AfterFunc(l.outermost(ctx), release)
-		} else if packedBytes > largePackedBytes {
-			lapse.Reset(roomLapse)
 		}
 		return nil
 	}

@@ -59,3 +59,20 @@ func TestListingsOfLargeRunsTakeTurns(t *testing.T) {
 		expect(readers)
 	})
 }
+
+func TestSteadyReadersOfLargeRunsKeepNobodyWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var room largeRuns
+		stream, start := streamIn{ctx: t.Context()}, time.Now()
+		go func() {
+			for awaitRoom := room.roomFor(stream); awaitRoom(intake.BudgetBytes) == nil && time.Since(start) < time.Minute; {
+				time.Sleep(roomLapse / 4)
+			}
+		}()
+		synctest.Wait()
+		if err := room.roomFor(stream)(1 << 20); err != nil || time.Since(start) != roomLapse {
+			t.Errorf("another listing waited %v: %v", time.Since(start), err)
+		}
+		time.Sleep(time.Minute)
+	})
+}
