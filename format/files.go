@@ -51,15 +51,21 @@ func CheckFile(declared, found *tampv1.File) error {
 // mergeFiles copies each input from start to end, which a format that reads column by column could not do for itself.
 func (r *merger) mergeFiles(ctx context.Context, task *worker.Task, codec FileMerger) (worker.Result, error) {
 	var all []*Input
+	var total uint64
 	runs := make([][]Input, len(task.Job.GetInputs()))
 	for i, run := range task.Job.GetInputs() {
 		runs[i] = make([]Input, len(run.Files))
 		for j, file := range run.Files {
 			runs[i][j].File = file
-			all = append(all, &runs[i][j])
+			all, total = append(all, &runs[i][j]), total+file.Bytes
 		}
 	}
-	scratches := make([]*worker.Scratch, min(r.store.widthFor(task.Job), len(all)))
+	width := min(r.store.widthFor(task.Job), len(all))
+	// Each scratch may keep a MiB outside the budget. A job's together stay within a sixteenth of it.
+	if spare := max(4, uint64(task.MemoryLimit())/16>>20); total>>20 > spare {
+		width = int(min(uint64(width), spare))
+	}
+	scratches := make([]*worker.Scratch, width)
 	for i := range scratches {
 		scratches[i] = task.NewScratch()
 		defer scratches[i].Close()
