@@ -29,3 +29,4 @@ And the union still counted 11,033,130 rows for 5,999,970, since pyarrow [counts
 *A range of keys: now refused.* The dataset has a missing file for each way in which a row can lie outside the range, with that as its partition. The range's filter keeps a scan from opening those. A union that has dropped the filter fails at the first, whose path says why (`test_pyarrows_union_cannot_forget_a_range_of_keys`).
 A `where`, and a part of a joined cell, have such files too (`test_pyarrows_union_cannot_forget_a_where`). A complement can take very many, so only the first 32 are made. A union whose own filter skips all of those still forgets the `where`.
 One file that only the snapshot's filter skips would end that. It would need a second name for a column, and pyarrow's only other one, the position, means different columns in different files.
+The file for `IS NULL` first had `is_valid` as its partition. A model found that pyarrow then crashes on any filter of floats, which calls `random()`. It is now the range of all the type's values.

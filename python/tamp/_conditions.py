@@ -56,9 +56,13 @@ def outside_of(condition: Message, stored: pa.Schema) -> list[pc.Expression]:
 
 
 def _failing(test: Message, kind: pa.DataType) -> Iterator[pc.Expression]:
+    """Never yields is_valid, with which pyarrow crashes on a filter that calls a function of no arguments."""
     column, edges = pc.field(test["column"]), list(map(base64.b64decode, test["edges"]))
-    yield column.is_valid() if test["null"] else column.is_null()
-    if test["null"] or kind != _compared_as(kind, edges) or kind in (pa.float64(), pa.null()):
+    if not test["null"]:
+        yield column.is_null()
+    elif pa.types.is_fixed_size_binary(kind):
+        yield column >= pa.scalar(bytes(kind.byte_width), kind)
+    if kind != _compared_as(kind, edges) or kind in (pa.float64(), pa.null()):
         yield from (column == value for value in (False, True) if kind == pa.bool_())
         return
     gaps = edges[1:] if edges[:1] == [b""] else [b"", *edges]

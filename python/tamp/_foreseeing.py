@@ -56,7 +56,7 @@ def _check_unchanged(nodes: Nodes, table: Message, read: Message) -> None:
     if (read["table_id"], read["incarnation"]) != (table["id"], table["incarnation"]):
         raise ConflictError("nothing was changed: the cells were read from another table, or before a restore")
     path = table_path(table["spec"]["name"])
-    for deletion in nodes.call("GET", f"{path}/deletions")["deletions"] if int(table.get("open_deletions", 0)) else ():
+    for deletion in _deletions(nodes, path) if int(table.get("open_deletions", 0)) else ():
         if deletion["state"] == "DELETION_STATE_OPEN" and _overlap(deletion["cells"] or {}, read["cells"]):
             raise ConflictError(
                 f"nothing was changed: deletion {deletion['number']} is taking rows out of these cells: "
@@ -69,6 +69,14 @@ def _check_unchanged(nodes: Nodes, table: Message, read: Message) -> None:
                     f"nothing was changed: window {run['window']} of partition {run['partition']!r} was written to at "
                     f"version {run['written']}, after it was read: read the cells again"
                 )
+
+
+def _deletions(nodes: Nodes, path: str) -> list[Message]:
+    """Only an admin may see them."""
+    try:
+        return list(nodes.call("GET", f"{path}/deletions")["deletions"])
+    except RefusedError:
+        return []
 
 
 def _overlap(*cells: Message) -> bool:

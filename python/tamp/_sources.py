@@ -64,8 +64,15 @@ def check_aligned(columns: Mapping[str, Any]) -> None:
 
 
 def check_in_order(rows: Any, **given: Any) -> None:
-    """Refuses a series for a frame's rows that has their labels in another order, if that would give one another value."""
-    for what, values in given.items() if _is_of("pandas", rows) else ():
+    """Refuses a series for a frame's rows that has their labels in another order, if that would give one another value.
+
+    Rows that are just numbered from 0, as after reset_index, have no labels of their own.
+    """
+    holders = rows.values() if isinstance(rows, dict) else [rows]
+    rows = next((each for each in holders if _is_of("pandas", each) and hasattr(each, "iloc")), None)
+    if rows is None or (getattr(rows.index, "start", None), getattr(rows.index, "step", None)) == (0, 1):
+        return
+    for what, values in given.items():
         if not _is_of("pandas", values) or not hasattr(values, "iloc") or values.index.equals(rows.index):
             continue
         if len(values) != len(rows) or not values.index.isin(rows.index).all():

@@ -272,3 +272,34 @@ def test_a_negative_number_is_no_replay_of_an_unsigned_one(table: str, command: 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="stored digests have a number's bits, and not its type")
 def test_known_bug_minus_one_passes_for_an_unsigned_number(table: str, command: Command, tmp_path: Path) -> None:
     assert replay_as_minus_one(command, table, tmp_path, is_widened=True).startswith("failed")
+
+
+def test_a_snapshot_of_nulls_can_be_filtered_by_floats(client: tamp.Client, table: str) -> None:
+    nullable = {"s": [None, "x"], "b": [None, True], "u": pa.array([None, b"ab"], pa.binary(2)), "t": [None, NOON]}
+    rows = pa.table(of([1.5, 2.5]) | nullable)
+    client.create_table(table, rows.schema, sort_by=["k"])
+    client.append(table, rows)
+    for name in nullable:
+        with client.snapshot(table, where=f"{name} IS NULL") as snapshot:
+            assert len(snapshot.dataset().to_table(filter=ds.field("v") > 1)) == 1
+            with pytest.raises(OSError, match="tamp.union"):
+                ds.UnionDataset(snapshot.schema, [snapshot.dataset()]).to_table()
+
+
+def test_a_writer_replaces_cells_beside_an_open_deletion(
+    client: tamp.Client, table: str, command: Command, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def as_a_writer(method: str, path: str, *others: Any, **options: Any) -> Any:
+        if path.endswith("/deletions"):
+            raise tamp.RefusedError("DENIED", "it takes an admin")
+        return call(method, path, *others, **options)
+
+    call = client._nodes.call
+    client.create_table(table, KEYS, sort_by=["k"])
+    client.append(table, {"k": [1, 2]}, partition=["a", "b"])
+    command("pause", table)
+    client.delete_rows(table, tamp.column("k") == 1, partition="a")
+    monkeypatch.setattr(client._nodes, "call", as_a_writer)
+    with client.snapshot(table, partition="b") as snapshot:
+        client.replace(snapshot, pa.table(of([1, 2])))
+    assert read(client, table).schema.names == ["k", "v"]
