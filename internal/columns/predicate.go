@@ -145,3 +145,9 @@ func (f *Field) keyLayout() predicate.Layout {
 	}
 	return predicate.TextKey
 }
+
+// IsSortedByNumber reports whether the first sort column's values take eight bytes or more of each key.
+func (s *Schema) IsSortedByNumber() bool {
+	layout := s.Column(s.SortBy[0]).keyLayout()
+	return layout != predicate.UnknownKey && layout != predicate.BooleanKey && layout != predicate.TextKey
+}

@@ -8,4 +8,6 @@
 
 **Fix.** Deletions and listings refuse a key that starts otherwise, unless it is `02` or only bytes `ff`.
 
+A model then found that a plain integer of eight bytes still passed, since it starts with `00`. Four or eight such bytes are now refused if the table is sorted by a number.
+
 **Test.** `test_a_plain_value_is_refused_as_a_key`.

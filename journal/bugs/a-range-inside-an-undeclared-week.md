@@ -11,6 +11,8 @@ With those left out, 2 of 150 fresh seeds of `TestAgeing` and `TestDownsampling`
 
 **Fix.** [No rule can be right in both cases](../cells-that-lose-rows.md#what-cannot-be-had). UTC weeks and months are refused. Any other start that the windows do not clear is answered with a doubt, which clients show.
 
+**A second try.** A model found that declaring 31 days for months ended both the refusal and the doubt. A length that is no tie now only bounds the doubt. And a deletion of rows from inside a window left that window alone, so the command and Python now list its cells first.
+
 **Cost.** Such a listing passes over the cells around its start up to three times, and stops at the first two windows that clear it. If the eight days before do not settle it, it looks two years back.
 
 **Tests.** `TestARangeThatStartsInsideAWindowIsRefused`, `TestNoStartInsideAnUndeclaredWindowPassesInSilence`, `TestNoStartOfAnHourIsRefusedHoweverFewHaveRows`, `TestTheStartsOfJoinedWindowsShowNoLength`.

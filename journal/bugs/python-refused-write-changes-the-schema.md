@@ -6,6 +6,8 @@
 
 **Fix.** Just before it declares, Python looks at the sequence, the retention, the downsampling, the cells to replace and their open deletions. `tamp put --replace` had the same fault, and now looks at its cells too.
 
+Only an admin may list deletions, and a model found that the look then failed a writer's sound replacement. A refusal of that look is now passed over.
+
 **Still open.** A refusal whose cause comes after that look, or is another, such as a deletion that has ended since the read, leaves the columns. Only a commit that carries its declaration would end that. It needs a new kind of result in the log, and was not tried.
 
 **Cost.** One or two reads, in a write that changes the schema.

@@ -136,5 +136,8 @@ def test_a_range_that_starts_inside_a_window_is_refused(
     with pytest.raises(tamp.RefusedError, match=cause):
         client.follow(table, min_window=ten + 1800).current()
     assert cause in command("scan", table, f"--min-window={ten + 1800}")
+    assert cause in command("table", "delete-rows", table, "--where=k > 0", f"--min-window={ten + 1800}", "--yes")
+    with pytest.raises(tamp.RefusedError, match=cause):
+        client.delete_rows(table, tamp.column("k") > 0, min_window=ten + 1800)
     with client.snapshot(table, min_window=ten + 3600, max_window=ten + 5400) as snapshot:
         assert snapshot.dataset().count_rows() == 1

@@ -99,7 +99,10 @@ def test_partitions_with_the_frames_labels_in_another_order_are_refused(client: 
         client.append(table, frame.sort_values("k"), partition=frame["tenant"])
     with client.snapshot(table) as read, pytest.raises(tamp.BadDataError, match="another order"):
         client.replace(read, frame.sort_values("k"), partition="a", window=frame["k"])
+    with pytest.raises(tamp.BadDataError, match="another order"):
+        client.append(table, dict(frame.sort_values("k").items()), partition=frame["tenant"])
     client.append(table, frame.sort_values("k"), partition=frame["site"])
+    client.append(table, frame.sort_values("k").reset_index(drop=True), partition=frame.sort_values("k")["tenant"])
     client.append(table, frame.set_axis([7, 8]), partition=frame["tenant"])
 
 
@@ -119,3 +122,5 @@ def test_a_plain_value_is_refused_as_a_key(client: tamp.Client, table: str) -> N
         client._nodes.call("POST", path + "/deletions", request)
     with pytest.raises(tamp.RefusedError, match="is no key"):
         client._nodes.stream("GET", f"{path}/files?min_key={bob}")
+    with pytest.raises(tamp.RefusedError, match="is no key"):
+        client._nodes.call("POST", path + "/deletions", request | {"keys": [{"min_key": "AAAAAAAAAAU="}]})

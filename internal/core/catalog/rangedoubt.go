@@ -31,22 +31,31 @@ func (im *Image) DoubtOfRangeStart(filter *tampv1.ListFilesRequest) string {
 	if d == nil {
 		return ""
 	}
+	if im.windowSeconds() != 0 {
+		return fmt.Sprintf("the windows of table %q are not all of its declared length, so the range may start inside window %d, whose rows are left out", im.spec.GetName(), d.before)
+	}
 	return fmt.Sprintf(`table %q does not say how long its windows are, so the range may start inside window %d, whose rows are left out. `+
 		`Start there, or give the length with "tamp table retain --window-length"`, im.spec.GetName(), d.before)
 }
 
 // doubtOf looks far back only if the nearby windows neither clear the start nor are short, and so many.
 func (im *Image) doubtOf(filter *tampv1.ListFilesRequest) *doubt {
-	if !im.mayStartInside(filter) || im.windowSeconds() != 0 {
+	start, declared := filter.GetMinWindow(), im.windowSeconds()
+	// Only a tie holds writers to a length. Any other is the most that a window has, as 31 days is for months.
+	if !im.mayStartInside(filter) || im.cached.windowSeconds != 0 || declared == 1 {
 		return nil
 	}
-	start := filter.GetMinWindow()
-	d := im.doubtWithin(filter, nearbyWindows*daySeconds, 0)
-	if d != nil && (d.before == math.MinInt64 || d.gap > hourSeconds) {
+	d := im.doubtWithin(filter, nearbyWindows*max(daySeconds, declared), 0)
+	if d != nil && declared == 0 && (d.before == math.MinInt64 || d.gap > hourSeconds) {
 		d = im.doubtWithin(filter, undeclaredLookBack, start-max(d.before, start-nearbyWindows*daySeconds))
 	}
 	if d == nil || d.before == math.MinInt64 {
 		return nil
+	}
+	for _, length := range [...]int64{declared, d.calendarLength()} {
+		if length != 0 && start-d.before >= length {
+			return nil
+		}
 	}
 	return d
 }

@@ -106,11 +106,20 @@ func deletionOf(req *tampv1.DeleteRowsRequest, spec *tampv1.TableSpec) (*wire.De
 	}, nil
 }
 
-// checkKeys refuses a Parquet table's plain value in place of its key, which starts with 00 or 01. It would lie above every row's.
-// The byte 02, or only bytes ff, may stand for that on purpose.
+// isPlainValue reports whether what is given as a Parquet table's key is a text or a number itself. A key starts with 00 or 01,
+// though the byte 02, or only bytes ff, may stand for the end on purpose. And a key has a number in more than eight bytes.
+func isPlainValue(spec *tampv1.TableSpec, key []byte) bool {
+	if len(key) == 4 || len(key) == 8 {
+		if schema, err := schemaOf(spec); err == nil && schema.IsSortedByNumber() && (key[0] == 0 || key[0] == 1 && len(schema.SortBy) == 1) {
+			return true
+		}
+	}
+	return bytes.Count(key, []byte{0xff}) < len(key) && key[0] > 1 && string(key) != "\x02"
+}
+
 func checkKeys(spec *tampv1.TableSpec, keys ...[]byte) error {
 	for _, key := range keys {
-		if spec.GetFormat() == parquetFormat && bytes.Count(key, []byte{0xff}) < len(key) && key[0] > 1 && string(key) != "\x02" {
+		if spec.GetFormat() == parquetFormat && isPlainValue(spec, key) {
 			return badRequest(fmt.Errorf("%.64q is no key of Parquet table %q: encode it as the format's guide says under Keys, or give a filter", key, spec.GetName()))
 		}
 	}
