@@ -88,13 +88,15 @@ func (e *estate) backups() (holds []*wire.BackupHold) {
 	return holds
 }
 
-// tables returns the files of each.
+// tables returns the files of each, and its last deletion of rows.
 func (e *estate) tables() map[string]string {
 	all := map[string]string{}
 	for shard := range uint32(estateShards) {
 		e.Look(shard, func(c *catalog.Catalog) {
 			live, _ := tablesOf(c)
-			maps.Copy(all, live)
+			for name, files := range live {
+				all[name] = fmt.Sprint(files, " after deletion ", c.Table(name).Info().GetLastDeletion())
+			}
 		})
 	}
 	return all
@@ -149,10 +151,13 @@ func (e *estate) restore(point string) error {
 	return e.takeOver(&tampv1.TakeoverRequest{})
 }
 
-func (e *estate) move() error {
+func (e *estate) move() error { return e.moveWith(&tampv1.ConfigureRequest{}) }
+
+func (e *estate) moveWith(req *tampv1.ConfigureRequest) error {
 	ctx, cancel := context.WithTimeout(e.T.Context(), aMoment)
 	defer cancel()
-	_, err := e.Operator().Move(ctx, &tampv1.ConfigureRequest{Settings: inOtherStore()})
+	req.Settings = inOtherStore()
+	_, err := e.Operator().Move(ctx, req)
 	return err
 }
 
@@ -186,6 +191,10 @@ func (e *estate) noLinksOf(shards ...uint32) onebox.Hook {
 // cutPower stops the cluster, and then mends both stores.
 func (e *estate) cutPower() {
 	e.Stop()
+	e.mendStores()
+}
+
+func (e *estate) mendStores() {
 	e.old.Before(nil)
 	e.other.Before(nil)
 }

@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"flag"
 	"fmt"
+	"io/fs"
+	"maps"
+	"regexp"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -14,6 +17,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -35,13 +39,14 @@ func usualFaultEvery() int {
 // A record is all that a cluster has told its clients.
 type record struct {
 	cloned     backup.ID
+	thenAt     time.Time
 	then, last map[string]string
 	// It was acknowledged, and waits for a salvage.
 	upload string
 }
 
-// live gives the cluster a past with an import, a lost write, a clone, a drop that leaves a shard empty and idle, and a revocation.
-// The second store ends with all the files, and with the chain from before the last two.
+// live gives the cluster a past with an import, a lost write, a clone, a drop that leaves a shard empty and idle, a deletion of rows
+// and a revocation. The second store ends with all the files, and with the chain from before the last three.
 func (e *estate) live() (r record) {
 	imported := e.Create("imported")
 	e.old.Edit(func(d onebox.Disk) { d["outside/1"] = make([]byte, 10) })
@@ -57,10 +62,15 @@ func (e *estate) live() (r record) {
 	r.cloned, r.then = e.backUp(), e.tables()
 	_, err := backup.Lend(e.T.Context(), chores.Machine{}, e, r.cloned, &tampv1.BackupUses{Clones: []uint64{7}})
 	must(e.T, err)
+	r.thenAt = time.Now()
+	time.Sleep(time.Second)
 	e.copyBucket()
 	dropped := e.tableIn(1 + imported.Shard%2)
 	dropped.PauseDeleting(false)
 	dropped.Drop()
+	e.tableIn(0).Do(&wire.Command{Op: &wire.Command_DeleteRows{DeleteRows: &wire.DeleteRows{
+		Table: e.tableIn(0).Info().GetId(), Deletion: &tampv1.Deletion{Request: 1}, Filter: &tampv1.RowFilter{Keys: []*tampv1.KeyRange{{MinKey: []byte("k"), MaxKey: []byte("k")}}},
+	}}})
 	e.tableIn(0).Do(&wire.Command{Op: &wire.Command_RevokeCredential{RevokeCredential: &tampv1.RevokeCredentialRequest{Name: "leaked"}}})
 	for shard := range uint32(estateShards) {
 		must(e.T, chores.Settle(e.T.Context(), e, shard))
@@ -69,18 +79,26 @@ func (e *estate) live() (r record) {
 	return r
 }
 
+var waysOn = regexp.MustCompile(`finish it with --restore (\S+), or undo it with --restore latest --at (\S+)\. `)
+
 // recoverAsAdvised restores the latest state on empty disks, and follows each refusal's advice that gives nothing up.
-func (e *estate) recoverAsAdvised(endpoint string, r record) {
+// It finishes a restore that was left half done, or undoes it, and reports whether there was one.
+func (e *estate) recoverAsAdvised(endpoint string, undoes bool) (halfDone bool) {
 	point, req := e.latest(), &tampv1.TakeoverRequest{}
 	for {
 		e.loseDisks(endpoint, point)
-		switch err := e.takeOver(req); {
+		err := e.takeOver(req)
+		switch ways := waysOn.FindStringSubmatch(fmt.Sprint(err)); {
 		case err == nil:
-			return
+			return halfDone
 		case strings.Contains(err.Error(), "--moved-to") && req.MovedTo == "":
 			endpoint, req.MovedTo = onebox.Endpoint, otherStore
-		case strings.Contains(err.Error(), "finish it with --restore "+r.cloned.String()) && point == e.latest():
-			point = r.cloned.String()
+		case ways != nil && !halfDone:
+			if point, halfDone = ways[1], true; undoes {
+				before, err := backup.ParseTime(ways[2])
+				must(e.T, err)
+				point = e.at(before)
+			}
 		default:
 			e.T.Fatal(err)
 		}
@@ -91,6 +109,21 @@ func (e *estate) wantPromises(r record) {
 	e.wantItsSettings()
 	if !slices.ContainsFunc(e.backups(), func(h *wire.BackupHold) bool { return backup.IDOf(h) == r.cloned && len(h.Uses.GetClones()) == 1 }) {
 		e.T.Error("the clone's backup is not kept")
+	}
+	for shard := range uint32(estateShards) {
+		e.Look(shard, func(c *catalog.Catalog) {
+			store, err := e.Open(c.ChainStore())
+			must(e.T, err)
+			needed := maps.Collect(c.LostUploads())
+			for image := range c.Images() {
+				maps.Insert(needed, image.NeededFiles)
+			}
+			for path := range needed {
+				if len(store.Paths(path)) == 0 {
+					e.T.Errorf("the store lacks %s", path)
+				}
+			}
+		})
 	}
 	e.Look(0, func(c *catalog.Catalog) {
 		if list := c.Credentials().GetCredentials(); len(list) != 1 || !list[0].Revoked {
@@ -128,6 +161,28 @@ func procedures() []procedure {
 			e.loseDisks(onebox.Endpoint, r.cloned.String())
 			return takingOver(e, "")
 		}},
+		{name: "a restore of a time", goesBack: true, ready: func(e *estate, r record) func() error {
+			e.loseDisks(onebox.Endpoint, e.at(r.thenAt))
+			return takingOver(e, "")
+		}},
+		{name: "the takeover after an override", ready: func(e *estate, _ record) func() error {
+			for shard := range uint32(estateShards) {
+				now, err := chores.AskChain(e.T.Context(), e, shard)
+				must(e.T, err)
+				_, err = chores.LogChain(e.T.Context(), e, shard, &wire.ChainStep{Tenure: now.GetTenure(), Step: &wire.ChainStep_Enter{Enter: chainstate.AwaitingTakeover}})
+				must(e.T, err)
+			}
+			return takingOver(e, "")
+		}},
+		{name: "a takeover in a copy of the bucket", next: otherStore, ready: func(e *estate, _ record) func() error {
+			e.loseToARestore()
+			time.Sleep(time.Second)
+			e.other.Mount(e.old.Copy())
+			return takingOver(e, otherStore)
+		}},
+		{name: "a move with no seal", next: otherStore, ready: func(e *estate, _ record) func() error {
+			return func() error { return e.moveWith(&tampv1.ConfigureRequest{OldStoreGone: true}) }
+		}},
 		{name: "a takeover", ready: func(e *estate, _ record) func() error {
 			e.loseToARestore()
 			return takingOver(e, "")
@@ -144,16 +199,33 @@ func procedures() []procedure {
 	}
 }
 
-// strike has the stores fail one of the coming requests, or all from that on, or flip a bit in its answer. It returns their count.
+// What one request meets. The first three are followed by a repeat of the command, if that fails.
+const (
+	failed = "failed"
+	spoilt = "spoilt"
+	absent = "called absent"
+	// After these the stores stay down until the operator's next step.
+	thenRestored  = "cut off"
+	thenUndone    = "cut off and undone"
+	thenRepeated  = "cut off and repeated"
+	thenRestarted = "cut off and restarted"
+)
+
+// strike has the stores fail one of the coming requests, or all from that on, or give a wrong answer to it. It returns their count.
 func (e *estate) strike(fault string, request int32) *atomic.Int32 {
 	count := new(atomic.Int32)
 	for _, store := range []*onebox.Store{e.old, e.other} {
-		if fault == "spoilt" {
+		if fault == spoilt {
 			store.Spoil(func(onebox.Request) bool { return count.Add(1) == request })
 			continue
 		}
-		store.Before(func(onebox.Request) error {
-			if n := count.Add(1); n == request || n > request && fault == "cut off" {
+		store.Before(func(r onebox.Request) error {
+			switch {
+			case fault == absent:
+				if (r.Verb == "GET" || r.Verb == "HEAD") && count.Add(1) == request {
+					return fs.ErrNotExist
+				}
+			case count.Add(1) == request || count.Load() > request && fault != failed:
 				return onebox.ErrDown
 			}
 			return nil
@@ -165,10 +237,17 @@ func (e *estate) strike(fault string, request int32) *atomic.Int32 {
 func TestARecoveryThatMeetsAFaultAtAnyRequestLosesNothing(t *testing.T) {
 	t.Parallel()
 	for i, p := range procedures() {
-		for k, fault := range []string{"cut off", "failed", "spoilt"} {
+		for k, fault := range []string{thenRestored, failed, spoilt, absent, thenRepeated, thenRestarted, thenUndone} {
+			every := *faultEvery
+			if k > 2 && every > 1 {
+				every *= 3
+			}
+			if fault == thenUndone && !p.goesBack || every > moreThanAnyMakes {
+				continue
+			}
 			t.Run(p.name+", "+fault, func(t *testing.T) {
 				t.Parallel()
-				for request, reached := int32(1+(3*i+k)%*faultEvery), true; reached && request < moreThanAnyMakes && !t.Failed(); request += int32(*faultEvery) {
+				for request, reached := int32(1+(3*i+k)%every), true; reached && request < moreThanAnyMakes && !t.Failed(); request += int32(every) {
 					t.Run(fmt.Sprint("at ", request), func(t *testing.T) {
 						inEstate(t, func(e *estate) { reached = e.try(p, fault, request) })
 					})
@@ -185,8 +264,21 @@ func (e *estate) try(p procedure, fault string, request int32) bool {
 	count := e.strike(fault, request)
 	err := run()
 	reached := count.Load() >= request
-	if err != nil && fault != "cut off" {
-		err = run()
+	switch fault {
+	case thenRestarted:
+		e.cutPower()
+		e.Cluster = e.Image().Start(e.T)
+		time.Sleep(aMoment)
+	case thenRepeated:
+		e.mendStores()
+		time.Sleep(aMoment)
+	}
+	if err != nil && fault != thenRestored && fault != thenUndone {
+		// A restart makes a backup, which the copy lacks.
+		if err = run(); fault == thenRestarted && strings.Contains(fmt.Sprint(err), "lacks the backup") {
+			e.other.Mount(e.old.Copy())
+			err = run()
+		}
 		must(e.T, err)
 	}
 	if p.goesBack && err == nil {
@@ -207,7 +299,11 @@ func (e *estate) try(p procedure, fault string, request int32) bool {
 		}
 	})
 	e.cutPower()
-	e.recoverAsAdvised(next, r)
+	if halfDone := e.recoverAsAdvised(next, fault == thenUndone); halfDone && fault == thenUndone {
+		want = []map[string]string{r.last}
+	} else if halfDone {
+		want = []map[string]string{r.then}
+	}
 	e.wantTables(want...)
 	e.wantPromises(r)
 	return reached
