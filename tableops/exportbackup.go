@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/core/catalog"
@@ -73,7 +74,7 @@ func (o ExportOptions) exportHeldBackup(ctx context.Context, conn *connection, t
 		}
 		keeping, cancel := conn.Bound(ctx)
 		defer cancel()
-		if err := conn.KeepBackup(keeping, &tampv1.KeepBackupRequest{Id: in.ID.String(), Uses: &tampv1.BackupUses{Exported: true}, MindsExports: true}); err != nil {
+		if err := conn.KeepBackup(keeping, &tampv1.KeepBackupRequest{Id: in.ID.String(), Uses: backup.Export(time.Now()), MindsExports: true}); err != nil {
 			return err
 		}
 		// A table's export that this misses will see the backup's mark, and only lend its files.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/chores/backup"
+	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/words"
 )
 
@@ -50,6 +51,7 @@ type listedBackup struct {
 	Epoch    bool      `json:"epoch,omitempty"`
 	ClonedAs []string  `json:"cloned_as,omitempty"`
 	Exported bool      `json:"exported,omitempty"`
+	Exports  []string  `json:"exports,omitempty"`
 	Missing  bool      `json:"missing,omitempty"`
 	Unread   bool      `json:"unread,omitempty"`
 }
@@ -68,7 +70,7 @@ func (c *backupListCmd) Run(ctx context.Context, out *console) error {
 			for _, in := range infos {
 				listed := listedBackup{
 					ID: in.ID.String(), Time: in.ID.Time(), Shards: in.Shards, Bytes: in.Bytes, Epoch: in.Epoch, ClonedAs: clonesOf(in), Exported: in.Uses.GetExported(),
-					Complete: in.Complete() && !c.Quick, Unread: in.Complete() && c.Quick, Missing: in.Missing(),
+					Complete: in.Complete() && !c.Quick, Unread: in.Complete() && c.Quick, Missing: in.Missing(), Exports: exportsOf(in),
 				}
 				err = errors.Join(err, printJSON(out.stdout, listed))
 			}
@@ -92,6 +94,20 @@ func clonesOf(in backup.Info) (ids []string) {
 	return ids
 }
 
+func exportsOf(in backup.Info) (times []string) {
+	for _, at := range catalog.ExportsOf(in.Uses) {
+		times = append(times, showExport(at))
+	}
+	return times
+}
+
+func showExport(unixMs int64) string {
+	if unixMs == 0 {
+		return "unknown"
+	}
+	return backup.ShowTime(time.UnixMilli(unixMs))
+}
+
 func (c *backupListCmd) stateOf(in backup.Info) string {
 	state := "unfinished"
 	switch {
@@ -113,6 +129,9 @@ func (c *backupListCmd) stateOf(in backup.Info) string {
 	}
 	if in.Uses.GetExported() {
 		state += ", exported"
+	}
+	if exports := exportsOf(in); len(exports) > 1 {
+		state += " at " + strings.Join(exports, " and ")
 	}
 	return state
 }

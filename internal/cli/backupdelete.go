@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/core/catalog"
@@ -14,7 +15,8 @@ import (
 
 type backupDeleteCmd struct {
 	Backup   string   `arg:"" help:"A backup's id; or the 16 digits that start it, for all such backups."`
-	Exported bool     `commandLineOnly:"" help:"Allow deleting one that was exported, although the cluster may then delete files that the manifest names."`
+	Exported bool     `commandLineOnly:"" help:"Allow deleting one that was exported once, although the cluster may then delete files that the manifest names."`
+	Export   []string `commandLineOnly:"" placeholder:"TIME" help:"The time of an export whose files nothing reads, as the list gives it. The backup stays while it has other exports."`
 	Cloned   bool     `commandLineOnly:"" help:"Allow deleting one that a single cluster was cloned from, although that clone may then lose files."`
 	Clone    []string `commandLineOnly:"" placeholder:"ID" help:"The id of a clone that is gone for good. The backup stays while it has other clones."`
 	Copying  bool     `commandLineOnly:"" help:"Allow deleting one that a table is being restored from, although that can then never finish."`
@@ -50,7 +52,7 @@ func (c *backupDeleteCmd) Run(ctx context.Context, out *console) error {
 }
 
 func (c *backupDeleteCmd) request(in backup.Info) *tampv1.DeleteBackupRequest {
-	return &tampv1.DeleteBackupRequest{Id: in.ID.String(), Exported: c.Exported, Cloned: len(c.goneClones(in)) > 0, Copying: c.Copying}
+	return &tampv1.DeleteBackupRequest{Id: in.ID.String(), Exported: len(c.goneExports(in)) > 0, Cloned: len(c.goneClones(in)) > 0, Copying: c.Copying}
 }
 
 // goneClones returns those of a backup's clones that the operator gives up. Whoever ends one may not know of another.
@@ -62,11 +64,20 @@ func (c *backupDeleteCmd) goneClones(in backup.Info) []uint64 {
 	return slices.DeleteFunc(slices.Clone(all), func(id uint64) bool { return !slices.Contains(c.Clone, tampv1.FormatClusterID(id)) })
 }
 
+// goneExports is goneClones for exports.
+func (c *backupDeleteCmd) goneExports(in backup.Info) []int64 {
+	all := catalog.ExportsOf(in.Uses)
+	if c.Exported && len(all) == 1 && len(c.Export) == 0 {
+		return all
+	}
+	return slices.DeleteFunc(slices.Clone(all), func(at int64) bool { return !slices.Contains(c.Export, showExport(at)) })
+}
+
 // choose returns the backups to delete, and those of a whole cluster's that stay. The cluster judges each again.
 func (c *backupDeleteCmd) choose(vault backups, all []backup.Info) (going, kept []backup.Info, err error) {
 	for _, in := range all {
 		switch whole := c.Backup == fmt.Sprintf("%016x", in.ID.Cluster); {
-		case whole && in.Uses.GetExported() && !c.Exported:
+		case whole && in.Uses.GetExported() && len(c.goneExports(in)) == 0:
 			// Clearing away a cluster's backups must not depend on giving up an export.
 			kept = append(kept, in)
 		case whole || c.Backup == in.ID.String():
@@ -80,6 +91,10 @@ func (c *backupDeleteCmd) choose(vault backups, all []backup.Info) (going, kept 
 		return nil, nil, fmt.Errorf(`%q names no backup; see "tamp backup list"`, c.Backup)
 	}
 	for _, in := range going {
+		if exports := exportsOf(in); len(exports) > 1 && len(c.goneExports(in)) == 0 {
+			return nil, nil, fmt.Errorf("%s was exported at %s, and keeps the files of all those manifests. In place of --exported, add --export with the time of each that nothing reads",
+				in.ID, strings.Join(exports, " and "))
+		}
 		if why := catalog.WhyKept(in.Uses, c.request(in)); why != "" {
 			return nil, nil, fmt.Errorf("%s %s", in.ID, why)
 		}
@@ -94,10 +109,13 @@ func (c *backupDeleteCmd) choose(vault backups, all []backup.Info) (going, kept 
 	return going, kept, nil
 }
 
-// end deletes a backup, or only lets go of it for the clones that are gone if it has others.
+// end deletes a backup, or only lets go of it for the clones and exports that are gone if it has others.
 func (c *backupDeleteCmd) end(ctx context.Context, out *console, vault backups, in backup.Info) error {
-	gone := c.goneClones(in)
-	others := len(in.Uses.GetClones()) - len(gone)
+	gone := &tampv1.BackupUses{Clones: c.goneClones(in), Exports: c.goneExports(in)}
+	others, kind := len(in.Uses.GetClones())-len(gone.Clones), "other clone"
+	if others == 0 {
+		others, kind = len(catalog.ExportsOf(in.Uses))-len(gone.Exports), "other export"
+	}
 	if others == 0 {
 		err := c.delete(ctx, vault, in)
 		if err == nil {
@@ -106,13 +124,13 @@ func (c *backupDeleteCmd) end(ctx context.Context, out *console, vault backups, 
 		return err
 	}
 	if vault.conn == nil {
-		return fmt.Errorf("%s has other clones, so it stays. Only its running cluster can let go of it for one", in.ID)
+		return fmt.Errorf("%s has %ss, so it stays. Only its running cluster can let go of it for one", in.ID, kind)
 	}
 	ctx, cancel := vault.conn.Bound(ctx)
 	defer cancel()
-	err := vault.conn.KeepBackup(ctx, &tampv1.KeepBackupRequest{Id: in.ID.String(), Uses: &tampv1.BackupUses{Clones: gone}, End: true})
+	err := vault.conn.KeepBackup(ctx, &tampv1.KeepBackupRequest{Id: in.ID.String(), Uses: gone, End: true})
 	if err == nil {
-		fmt.Fprintf(out.stdout, "Kept %s for %s.\n", in.ID, words.Plural(others, "other clone"))
+		fmt.Fprintf(out.stdout, "Kept %s for %s.\n", in.ID, words.Plural(others, kind))
 	}
 	return err
 }

@@ -40,7 +40,7 @@ func (v *Vault) ExportAlone(ctx context.Context, in Info) error {
 	if err := v.checkHeld(ctx, in); err != nil {
 		return err
 	}
-	if err := v.amend(ctx, in.Chain, Keep(in.ID, &tampv1.BackupUses{Exported: true})); err != nil {
+	if err := v.amend(ctx, in.Chain, Keep(in.ID, Export(v.env.Now()))); err != nil {
 		return err
 	}
 	_, err := v.FindComplete(ctx, in.ID)

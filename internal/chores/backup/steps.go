@@ -57,6 +57,11 @@ func Keep(id ID, uses *tampv1.BackupUses) *wire.BackupStep {
 	return step
 }
 
+// Export returns the use by a manifest that was made at some time.
+func Export(at time.Time) *tampv1.BackupUses {
+	return &tampv1.BackupUses{Exported: true, Exports: []int64{at.UnixMilli()}}
+}
+
 // Unkeep returns the step that ends uses of a backup, or with the zero ID, of all.
 func Unkeep(id ID, uses *tampv1.BackupUses) *wire.BackupStep {
 	step := stepOn(id, wire.BackupStep_KIND_UNKEEP)
@@ -94,7 +99,7 @@ var ErrNotHeld = errors.New("a shard no longer holds the backup's files, as afte
 // may have taken that, and whoever went on from there would delete the files.
 func Lend(ctx context.Context, env chores.Env, to chores.Logger, id ID, uses *tampv1.BackupUses) (*wire.BackupHold, error) {
 	hold, err := Promise(ctx, to, Keep(id, uses))
-	if err != nil || hold.GetOldLayout() || !uses.GetExported() && len(uses.GetClones()) == 0 {
+	if err != nil || hold.GetOldLayout() || len(catalog.ExportsOf(uses))+len(uses.GetClones()) == 0 {
 		return hold, err
 	}
 	// With no last id, this view of the register ends no other hold.

@@ -42,6 +42,9 @@ func (f Folder) replay(ctx context.Context, p Path, stop stopper) (*catalog.Cata
 	if err != nil {
 		return nil, Link{}, err
 	}
+	if root := c.Settings().GetRoot(); root != f.Root {
+		return nil, Link{}, fmt.Errorf("the history in %s belongs under the root %q, where its files are: a copy must keep that name, in another bucket or store", f.Prefix(), root)
+	}
 	for rest := p.links[1:]; len(rest) > 0; {
 		links, err := f.readAhead(ctx, rest)
 		if err := cmp.Or(err, scratch.Err()); err != nil {

@@ -177,8 +177,8 @@ func (c *Catalog) advanceBackup(step *wire.BackupStep) *wire.Outcome {
 	case kind == wire.BackupStep_KIND_KEEP && !complete:
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, `there is no such complete backup: see "tamp backup list"`)
 	case kind == wire.BackupStep_KIND_KEEP:
-		uses := withUses(h.Uses, step.Uses)
-		if max(len(uses.GetClones()), len(uses.GetCopies())) > maxBackupUses {
+		uses := c.withExports(h.Uses, step.Uses)
+		if max(len(uses.GetClones()), len(uses.GetCopies()), len(uses.GetExports())) > maxBackupUses {
 			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the backup has %d uses of that kind, which is the limit", maxBackupUses)
 		}
 		if h.Uses = uses; len(step.Uses.GetCopies()) > 0 && c.Level() >= wire.Level4 {

@@ -26,6 +26,10 @@ func withoutUses(had, ended *tampv1.BackupUses) *tampv1.BackupUses {
 		Clones:   without(had.GetClones(), ended.GetClones()),
 		Copies:   without(had.GetCopies(), ended.GetCopies()),
 	}
+	if left.Exported && len(had.GetExports()) > 0 {
+		left.Exports = without(had.GetExports(), ended.GetExports())
+		left.Exported = len(left.Exports) > 0
+	}
 	if left.SizeVT() == 0 {
 		return nil
 	}

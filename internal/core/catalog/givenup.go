@@ -52,6 +52,6 @@ func (c *Catalog) HoldLent(lent []*wire.BackupHold, shards int) {
 		for h.State == wire.BackupState_BACKUP_STATE_RUNNING && len(h.Parts) < shards {
 			h.Parts = append(h.Parts, &wire.TagLink{})
 		}
-		h.State, h.Uses = wire.BackupState_BACKUP_STATE_COMPLETE, withUses(h.Uses, &tampv1.BackupUses{Exported: true})
+		h.State, h.Uses = wire.BackupState_BACKUP_STATE_COMPLETE, c.withExports(h.Uses, &tampv1.BackupUses{Exported: true})
 	}
 }

@@ -1,0 +1,23 @@
+package catalog
+
+import (
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// ExportsOf returns the times of a backup's exports. All those that gave none share the time 0.
+func ExportsOf(uses *tampv1.BackupUses) []int64 {
+	if uses.GetExported() && len(uses.GetExports()) == 0 {
+		return []int64{0}
+	}
+	return uses.GetExports()
+}
+
+// withExports is withUses, and tells exports apart if the level allows.
+func (c *Catalog) withExports(had, more *tampv1.BackupUses) *tampv1.BackupUses {
+	uses := withUses(had, more)
+	if c.Level() >= wire.Level4 && len(had.GetExports())+len(more.GetExports()) > 0 {
+		uses.Exported, uses.Exports = true, union(ExportsOf(had), ExportsOf(more))
+	}
+	return uses
+}
