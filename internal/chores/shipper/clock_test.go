@@ -2,6 +2,7 @@ package shipper_test
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -53,16 +54,20 @@ type slowClock struct{ chores.Machine }
 func (slowClock) Now() time.Time { return time.Now().Add(-20 * time.Second) }
 
 func TestSlowClocksDoNotMakeACommitPassForEarlier(t *testing.T) {
-	inCluster(t, onebox.Options{Members: 3, Env: slowClock{}}, func(c onebox.Table) {
+	var lacksStore [4]atomic.Bool
+	options := onebox.Options{Members: 3, Env: slowClock{}, LacksStore: func(member uint64) bool { return lacksStore[member].Load() }}
+	inCluster(t, options, func(c onebox.Table) {
 		time.Sleep(aWhile)
-		c.Store.Before(down)
-		// The shard's own clock stands still while it has no majority.
+		c.Stop()
+		time.Sleep(time.Minute) // The shard's own clock loses this.
+		for member := range lacksStore {
+			lacksStore[member].Store(true)
+		}
+		c = c.Image().Start(c.T).Table(c.Name)
 		leader := c.Leader(0)
-		c.Crash(leader)
-		c.Crash(leader%3 + 1)
-		time.Sleep(time.Minute)
-		c.Resume(leader%3 + 1)
-		time.Sleep(10 * time.Second)
+		lacksStore[leader%3+1].Store(false) // It has the first look.
+		time.Sleep(5 * time.Second)
+		time.AfterFunc(6*time.Second, func() { lacksStore[leader].Store(false) })
 		wantNoLaterCommit(c)
 	})
 }
@@ -84,12 +89,11 @@ func TestASlowAnswerOfTheStoresTimeDoesNotMakeACommitPassForEarlier(t *testing.T
 	})
 }
 
-// wantNoLaterCommit makes one in 5 s, mends the store, and reads the state of now.
+// wantNoLaterCommit makes one in 5 s, and reads the state of now.
 func wantNoLaterCommit(c onebox.Table) {
 	before := time.Now()
 	time.Sleep(5 * time.Second)
 	c.Ingest(1)
-	c.Store.Before(nil)
 	time.Sleep(15 * time.Second)
 	then, err := folderOf(c).LoadAt(c.T.Context(), before.UnixMilli(), "")
 	if err != nil || then.Table(c.Name).Info().GetFiles() != 0 {

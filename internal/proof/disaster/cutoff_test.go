@@ -65,16 +65,15 @@ func TestARunningClientBeginsNoIngestUnderATokenFromBeforeAPowerCut(t *testing.T
 		return ingest.GetToken()
 	}
 	r.await("a block", func() bool { return begin().GetTableId() != 0 })
-	before := begin().GetCounter()
+	before := begin()
 	r.boot(r.takeDisks())
 	// By the end of this call, the client has a new session.
-	other, err := writer.BeginIngest(r.ctx, r.createTable("other"))
+	_, err := writer.Commit(r.ctx, &tampv1.CommitRequest{Token: before})
 	must(t, err)
-	other.Close()
 	r.await("a new block", func() bool {
 		after := begin()
-		if after.GetCounter() < before+rules.LeastSkip {
-			t.Fatalf("token %d follows %d, across a power cut", after.GetCounter(), before)
+		if after.GetCounter() < before.GetCounter()+rules.LeastSkip {
+			t.Fatalf("token %d follows %d, across a power cut", after.GetCounter(), before.GetCounter())
 		}
 		return after.GetTableId() != 0
 	})
