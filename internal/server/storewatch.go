@@ -50,7 +50,7 @@ func watchStore(ctx context.Context, n *node.Node, service *api.Service) {
 	}
 }
 
-// probeWriting writes the empty claim of some shard's settled turn again. So it changes nothing, whichever store that is.
+// probeWriting writes the empty claim of some shard's settled turn again, if the store has its link. No reader minds that, though it was trimmed.
 func probeWriting(ctx context.Context, n *node.Node, store *s3store.Store, shards []*tampv1.ShardStatus) error {
 	i := slices.IndexFunc(shards, func(s *tampv1.ShardStatus) bool {
 		return s.GetChain().GetPhase() == chainstate.Open && s.GetChain().GetSettledLink() != ""
@@ -58,17 +58,17 @@ func probeWriting(ctx context.Context, n *node.Node, store *s3store.Store, shard
 	if i < 0 {
 		return nil
 	}
-	folder, claim := chain.Folder{Env: chores.Machine{}, Store: store, Shard: shards[i].GetShard()}, chain.Name(shards[i].GetChain().GetSettledLink()).Claim()
+	folder, link := chain.Folder{Env: chores.Machine{}, Store: store, Shard: shards[i].GetShard()}, chain.Name(shards[i].GetChain().GetSettledLink())
 	err := n.Inspect(ctx, folder.Shard, func(c *catalog.Catalog) {
 		folder.Root, folder.ID = c.Settings().GetRoot(), backup.ChainOf(n.Genesis(), c)
 	})
 	if err != nil {
 		return nil //nolint:nilerr // That says nothing of the store.
 	}
-	if _, err = store.Stat(ctx, folder.Prefix()+string(claim)); errors.Is(err, fs.ErrNotExist) {
+	if _, err = store.Stat(ctx, folder.Prefix()+string(link)); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	return folder.PutClaim(ctx, claim)
+	return folder.PutClaim(ctx, link.Claim())
 }

@@ -4,7 +4,7 @@
 
 | What happened | Cause | Fix | Test |
 | --- | --- | --- | --- |
-| A leader that could list the store but not write to it saved nothing, and kept its shards. | The balancer's probe only listed. | While a link is overdue, it also writes an existing, empty claim again. | `TestAMemberThatCanListTheStoreButNotWriteToItGivesUpItsShard` |
+| A leader that could list the store but not write to it saved nothing, and kept its shards. | The balancer's probe only listed. | While a link is overdue, it also writes its turn's empty claim again. At first it did so only if that was still there, which trimming soon ends. | `TestAMemberThatCanListTheStoreButNotWriteToItGivesUpItsShard` |
 | One request with no answer stopped a shard's links for 30 s. | Only the client's timeout ended it. | A listing, or a write of up to 1 MiB, is sent again after 2 s. | `TestARequestThatIsLostInSilenceDoesNotHoldUpTheLinks` |
 | After a cold start beside a distant store, the first link took over 10 s. | Its requests followed a watch of 8 s. | The watch of the shards other than 0 is up to 2 s shorter there. | `TestAfterAColdStartADistantStoreHasACommitInTime` |
 

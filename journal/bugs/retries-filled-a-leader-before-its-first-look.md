@@ -4,6 +4,6 @@
 
 **Cause.** It kept up to 65,536 requests that waited for the look, or for a link, whatever their size.
 
-**Fix.** Each list holds about 8 MiB. Past that a caller gets no answer, and asks again.
+**Fix.** Each list holds about 8 MiB. Past that the leader skips a report's number, so that the door sends the request again. The first fix dropped it in silence, and a second model showed that it was then never answered (`TestADoorHearsOfARequestThatFoundNoRoomToWait`).
 
 **Test.** `TestWithheldRequestsAreBoundedInBytes`.

@@ -40,6 +40,7 @@ A later round built two narrower rules. Both spare only ingests that began befor
 | **Until the next backup has ended** (kept, from level 4) | Stays for a day by default. Status counts it, and `tamp verify` names it. | Passes, once its operator's last step makes and deletes a backup |
 
 So whoever rolls a store back has a cycle of backups in which to find those rows. By the proof above, no rule that keeps promise 11 can do more. A silence under 7 s is not noticed, which matters only with a short `--ship-every`.
+At first each new silence made a sweep start again, so a store that took 7 s for every link stopped all sweeps. A sweep now only leaves out what the silence spares.
 The cost is that a dead writer's uploads from around an outage stay that long. The tests are in `silence_test.go`.
 
 Had the copy been made a moment before the upload, the rollback alone would have lost those rows. So this is one way in which a rollback loses later commits.

@@ -54,11 +54,11 @@ func TestAfterAColdStartADistantStoreHasACommitInTime(t *testing.T) {
 		c = c.Create("events")
 		time.Sleep(aWhile)
 		c.Stop()
-		c.Store.Before(func(onebox.Request) error { time.Sleep(500 * time.Millisecond); return nil })
+		c.Store.Before(func(onebox.Request) error { time.Sleep(250 * time.Millisecond); return nil })
 		c = c.Image().Start(c.T).Table(c.Name)
 		c.Try(c.T.Context(), c.Shard, c.BeginIngest()) // It returns after the first look.
 		files := c.Ingest(1)
-		time.Sleep(10 * time.Second)
+		time.Sleep(8 * time.Second)
 		c.Stop()
 		c.Store.Before(nil)
 		wantRestorable(c, files...)

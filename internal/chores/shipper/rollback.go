@@ -51,12 +51,10 @@ func (s *Shipper) noteRollback(ctx context.Context, v view) error {
 	})
 }
 
-var (
-	errRolledBack = errors.New("the store has lost links, so what was to be deleted must be judged again")
-	errSilence    = errors.New("the store has been out of reach, so what was to be deleted must be judged again")
-)
+var errRolledBack = errors.New("the store has lost links, so what was to be deleted must be judged again")
 
-// ConfirmSweep is Confirm for deleting orphans. It fails if another shard can tell of a rollback or a silence that the state lacks.
+// ConfirmSweep is Confirm for deleting orphans. It fails if another shard can tell of a rollback that the state lacks.
+// Afterwards the shard has heard of any silence.
 func (s *Shipper) ConfirmSweep(ctx context.Context) (chainstate.State, error) {
 	decided, err := s.Confirm(ctx)
 	if err != nil {
@@ -74,7 +72,7 @@ func (s *Shipper) ConfirmSweep(ctx context.Context) (chainstate.State, error) {
 			return cmp.Or(s.tellOfRollback(ctx, s.id, news), errRolledBack)
 		}
 		if after := theirs.GetSilentAfter(); other == catalog.ClusterShard && !decided.HasHeardOfSilence(after) {
-			return cmp.Or(s.tellOfSilence(ctx, s.id, after), errSilence)
+			return s.tellOfSilence(ctx, s.id, after)
 		}
 		return err
 	})

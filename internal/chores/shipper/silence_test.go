@@ -91,3 +91,23 @@ func TestAShardThatWasNotToldOfASilenceAsksBeforeItSweeps(t *testing.T) {
 		wantSpared(c, upload.Path)
 	})
 }
+
+func TestOrphansGoThoughEveryLinkFollowsASilence(t *testing.T) {
+	for shard := range uint32(2) {
+		t.Run(fmt.Sprint("shard ", shard), func(t *testing.T) {
+			inCluster(t, lapsing(2), func(c onebox.Table) {
+				c = inShard(c, shard)
+				orphan := c.Upload(c.Do(c.BeginIngest()), 1)
+				c.Store.Before(func(r onebox.Request) error {
+					if r.Verb == "PUT" {
+						time.Sleep(7500 * time.Millisecond)
+					}
+					return nil
+				})
+				c.Do(orphan.Release)
+				time.Sleep(2 * aWhile)
+				c.WantFiles(deleted, orphan.Path)
+			})
+		})
+	}
+}

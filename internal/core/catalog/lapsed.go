@@ -94,3 +94,11 @@ func (d doubtedTokens) any() bool {
 	next, _ := slices.BinarySearch(d.lapsed, d.first+1)
 	return d.has(d.first) || next < len(d.lapsed) && d.has(d.lapsed[next])
 }
+
+// SparedIn returns whether a later state, which may have heard of another silence, keeps a token's uploads from the sweep.
+func (s *Sweep) SparedIn(later *Catalog) func(counter uint64) bool {
+	if s.earlier {
+		return doubtedTokens{}.has
+	}
+	return later.doubtedTokens().has
+}

@@ -12,7 +12,7 @@ import (
 const (
 	// A request to settle is refused after this long, so that its caller hears why.
 	settlePatience = 20 * time.Second
-	// A leader withholds answers to this many requests at most, of about this size together. Beyond that a caller gets none, and asks again.
+	// A leader withholds answers to this many requests at most, of about this size together. Beyond that the door hears of a loss, and asks again.
 	maxWithheld, maxWithheldBytes = 1 << 16, 8 << 20
 )
 
@@ -50,6 +50,7 @@ func (*leader) hold(list []withheld, w withheld) []withheld {
 	}
 	if w.door == w.request.link.door {
 		w.request.link.pending.Remove(w.id)
+		w.request.link.reports++
 	}
 	return list
 }

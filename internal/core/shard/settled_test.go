@@ -29,3 +29,14 @@ func TestWithheldRequestsAreBoundedInBytes(t *testing.T) {
 		t.Errorf("it holds %d MiB, or takes no more once some have left", held)
 	}
 }
+
+// A door sends a command again only after a gap in the numbers of its reports.
+func TestADoorHearsOfARequestThatFoundNoRoomToWait(t *testing.T) {
+	l, _ := newLone(t, 0)
+	link := l.leader.doors[0]
+	before := link.reports
+	l.leader.hold([]withheld{{}, {bytes: maxWithheldBytes}}, withheld{request: request{requestID: requestID{link.door, 1}, link: link}})
+	if link.reports == before {
+		t.Error("no number was skipped")
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -49,6 +50,8 @@ func TestAMemberThatCanListTheStoreButNotWriteToItGivesUpItsShard(t *testing.T) 
 			r.awaitShipped()
 		}
 	}
+	// Trimming takes the first claim sooner or later.
+	r.store.remove(slices.DeleteFunc(r.store.paths("tamp/chain/"), func(path string) bool { return !strings.HasSuffix(path, "-00000000") })...)
 	leaderIsDenied.Store(true)
 	r.createTable("later")
 	r.awaitShipped()
