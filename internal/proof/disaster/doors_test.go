@@ -86,6 +86,8 @@ func tableStates() map[string]tableState {
 			o.tamp("resume", table, "--merging")
 			o.tamp("table", "alter", table, "--join-windows", "1d@2d")
 			o.await("the join", func() bool { return len(o.table(table).GetJoining().GetJoined()) > 0 })
+			o.tamp("pause", table, "--merging")
+			o.await("the jobs to end", func() bool { return o.table(table).RunningJobs == 0 })
 		}},
 		"folded":    {mergeRule: newestWins, reach: command("table downsample TABLE --after 2d --step 5m --max x --yes"), closed: closedToAll("downsampled"), hasSecret: true},
 		"expired":   {mergeRule: appendOnly, reach: command("table retain TABLE 2d --yes"), closed: closedToAll("expired"), emptied: true},
@@ -184,6 +186,7 @@ func TestEveryDoorJudgesEveryStateOfAParquetTable(t *testing.T) {
 		if r.createForSamples(table, state.mergeRule); door == "import" {
 			must(t, r.importSample(table, 1))
 		} else {
+			r.tamp("pause", table, "--merging") // As an import does, so that no rewrite races with a repair.
 			r.tamp("put", table, sampleFile(r.operator, 1, int32(-1)))
 		}
 	})
@@ -250,8 +253,6 @@ func TestEveryCopyOfATableHasTheStateThatTravels(t *testing.T) {
 	for _, state := range []string{"narrowed", "widened", "published", "joined"} {
 		states[state].reach(r.operator, "t")
 	}
-	r.tamp("pause", "t", "--merging")
-	r.await("the jobs to end", func() bool { return r.table("t").RunningJobs == 0 })
 	states["folded"].reach(r.operator, "t")
 	r.tamp("table", "retain", "t", "100d", "--yes")
 	r.tamp("table", "alter", "t", "--fan-in", "7")

@@ -18,8 +18,9 @@ func TestTheWritesThatTwoTakeoversLostAreSalvagedInOrder(t *testing.T) {
 	r.loseTo(func() {
 		r.add("t", "k", "new")
 		// It stops at the lost drop, and then waits for a link in vain.
-		salvaging, stop := r.operator, func() {}
-		salvaging.ctx, stop = context.WithCancel(r.ctx)
+		ctx, stop := context.WithCancel(r.ctx)
+		salvaging := r.operator
+		salvaging.ctx = ctx
 		wait := salvaging.inBackground("salvage", "halfway")
 		r.await("the first copy", func() bool { return r.table("halfway").Files > 0 })
 		stop()
