@@ -83,8 +83,8 @@ func (c *tableDropWindowsCmd) Run(ctx context.Context, out *console) error {
 		if ok, err := c.confirm(out, e.String(), e.files); !ok {
 			return err
 		}
-		// With no files, nobody has agreed to lose those that may be arriving. A salvage must know of the drop all the same.
-		if e.files > 0 || conn.Node.GetStoredLevel() >= wire.Level4 {
+		// With no files, nobody has agreed to lose those that may be arriving. A salvage must know of the drop all the same, if it was meant.
+		if e.files > 0 || c.Yes && conn.Node.GetStoredLevel() >= wire.Level4 {
 			request := remote.AlterationOf(e.table)
 			request.Drop, request.DropFoundNothing = c.cells(), e.files == 0
 			if _, err := conn.AlterTable(ctx, request); err != nil {

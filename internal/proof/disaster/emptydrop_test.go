@@ -27,6 +27,10 @@ func TestASalvageStopsAtADropThatFoundNoFiles(t *testing.T) {
 				_, err := r.run(`{"key": "k", "value": "new"}`, "put", "t", "--window", "5")
 				must(t, err)
 			}, func() {})
+			r.tamp("table", "drop-windows", "t", "--window", "5")
+			if did := forecast(); (did.Committed == 1) != (when == "after") {
+				t.Fatalf("a drop with no --yes has counted: %v", did)
+			}
 			drop("after")
 			if did := forecast(); did.Committed > 0 || !strings.Contains(did.Obstacle, "drop") {
 				t.Fatalf("the salvage does not stop at a drop that came %s the write: %v", when, did)
