@@ -2,13 +2,17 @@ package parquet
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/quarrystone/tamp/format/parquet/internal/column"
 )
 
 // A file's indexes and footer end within this many bytes of its last page.
 const maxIndexAndFooterBytes = 16 << 20
+
+const maxFootersTried = 16
 
 // checkNotJoined refuses files that were joined end to end. If they have one layout, the last one's footer fits the first one's pages,
 // and the other rows would be lost with no error.
@@ -27,11 +31,22 @@ func (in *input) checkNotJoined() error {
 	if err := column.ReadAt(in.data, rest, end); err != nil {
 		return err
 	}
-	// A value in an index may have these bytes too, but follows no footer.
-	if seam := bytes.Index(rest, []byte(magic+magic)); seam >= 0 {
-		if _, err := readFooter(in.data, end+int64(seam+len(magic))); err == nil {
+	// A column's bounds may have these bytes too, or a whole small file.
+	at := end
+	pieces := bytes.SplitAfterN(rest, []byte(magic), maxFootersTried+1)
+	for _, piece := range pieces[:len(pieces)-1] {
+		if at += int64(len(piece)); at < in.size && in.hasTwinEndingAt(at, piece) {
 			return errors.New("it is several Parquet files joined end to end; give each by itself")
 		}
 	}
 	return nil
+}
+
+// hasTwinEndingAt is given the bytes before an offset. It reports whether they end a footer with this file's rows and columns.
+func (in *input) hasTwinEndingAt(offset int64, before []byte) bool {
+	if len(before) < trailerBytes || binary.LittleEndian.Uint32(before[len(before)-trailerBytes:]) > maxIndexAndFooterBytes {
+		return false
+	}
+	other, err := openInput(in.data, offset, nil)
+	return err == nil && other.rows == in.rows && slices.EqualFunc(other.leaves, in.leaves, func(a, b *node) bool { return a.path == b.path })
 }

@@ -39,3 +39,5 @@ That **was not built**: it is a second way to do what cut keys do, only for merg
 A wider merge was rejected, since each step of one reads all its metadata on the shard's loop. `TestKnownBugATombstoneAboveManyRunsWithNoRoomIsNotPurged`.
 A tombstone's run that overlaps nothing under it could change places with the others. That was rejected on paper: their files would rise to newer positions, which the checker counts as a breach of promise 3.
 The filtering job above would take the rows here too. With short keys and the default target size, such a cell has about 50 TB.
+The wider merge was later measured, with runs of 10,000 files on a busy machine. Planning and applying its first step took 0.6 s for 39 runs, 1.2 s for 79 and 2.1 s for 159. So it would only move the bound, and make every job of the shard start late.
+Making room, by lifting some of the oldest run's files into the tombstone's run, was worked through on paper. The next 39 runs then have no run with room to lift into.

@@ -6,7 +6,7 @@
 
 **Cause.** The files had one layout, so the last one's footer described the first one's pages.
 
-**Fix.** A new file is refused if another whole footer follows its last page.
+**Fix.** A new file is refused if another footer of the same rows and columns follows its last page. The first fix sought only two magic words in a row, and a model passed it with a newline between the files.
 
 **Cost.** One more read of the end of a file that is mostly footer.
 

@@ -222,6 +222,7 @@ def test_a_put_refuses_files_that_are_joined_end_to_end(command: Command, table:
     create(command, table)
     for k in range(2):
         pq.write_table(pa.table({"k": [k], "v": ["PAR1PAR" + "12"[k]]}), tmp_path / str(k), compression="none")
-    (tmp_path / "both").write_bytes(2 * (tmp_path / "1").read_bytes())
-    assert "joined end to end" in command("put", table, str(tmp_path / "both"))
+    for name, between in ("1", b""), ("0", b"\n"):
+        (tmp_path / "both").write_bytes(between.join(2 * [(tmp_path / name).read_bytes()]))
+        assert "joined end to end" in command("put", table, str(tmp_path / "both"))
     assert "Committed" in command("put", table, str(tmp_path / "0"))
