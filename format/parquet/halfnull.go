@@ -54,11 +54,14 @@ type sparseChunk struct {
 	ColumnIndexLength int32 `thrift:"7,optional"`
 }
 
+// ErrHalfNull is the cause of an error of [CheckPublished] if the file has no other fault.
+var ErrHalfNull = unfit("a row group's statistics say that half of it is null, so iceberg-go 0.7 would skip it")
+
 func (in *input) checkHalfNulls() error {
 	for group := range in.groups {
 		for _, leaf := range in.leaves {
 			if chunk := in.chunk(group, leaf); chunk.NumValues > 0 && 2*chunk.Statistics.NullCount == chunk.NumValues {
-				return unfitError{fmt.Errorf("its statistics say that half of column %q is null in a row group, which iceberg-go 0.7 would skip", leaf.path)}
+				return fmt.Errorf("column %q: %w", leaf.path, ErrHalfNull)
 			}
 		}
 	}

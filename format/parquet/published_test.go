@@ -83,7 +83,7 @@ func halfNullFile(t *testing.T) (*tampv1.TableSpec, *bytes.Reader) {
 
 func TestPublishingFindsAnOlderHalfNullFile(t *testing.T) {
 	spec, file := halfNullFile(t)
-	if err := parquet.CheckPublished(t.Context(), spec, file, file.Size()); !errors.Is(err, worker.ErrUnfit) || !strings.Contains(err.Error(), "half") {
+	if err := parquet.CheckPublished(t.Context(), spec, file, file.Size()); !errors.Is(err, worker.ErrUnfit) || !errors.Is(err, parquet.ErrHalfNull) {
 		t.Error(err)
 	}
 }

@@ -105,7 +105,7 @@ func (p *publication) step(ctx context.Context) (_ *tampv1.Table, left int, _ er
 	if err := p.check(ctx, snapshot); err != nil {
 		return nil, 0, err
 	}
-	unfit := slices.DeleteFunc(snapshot.Runs, func(run *tampv1.Run) bool { return p.misfitOf(run) == nil })
+	unfit := slices.DeleteFunc(snapshot.Runs, func(run *tampv1.Run) bool { return p.mayStay(snapshot.Table, run) })
 	if len(unfit) > 0 {
 		if err := p.rewrite(ctx, snapshot.Table, unfit[:min(len(unfit), maxRewrites)]); err != nil {
 			return nil, 0, fmt.Errorf("the table is not yet published: %w", err)
@@ -135,7 +135,7 @@ func (p *publication) check(ctx context.Context, snapshot *client.Snapshot) erro
 	for _, file := range fresh {
 		group.Go(func() error {
 			err := parquet.CheckPublished(ctx, snapshot.Table.Spec, task.ReaderAt(ctx, file), int64(file.Bytes))
-			if err == nil && strings.ContainsAny(file.Path, "#?%") {
+			if (err == nil || errors.Is(err, parquet.ErrHalfNull)) && strings.ContainsAny(file.Path, "#?%") {
 				err = fmt.Errorf("engines take its path for a URI, in which #, ? and %% have other meanings: %w", worker.ErrUnfit)
 			}
 			if err != nil {
@@ -150,6 +150,21 @@ func (p *publication) check(ctx context.Context, snapshot *client.Snapshot) erro
 		})
 	}
 	return group.Wait()
+}
+
+// mayStay passes half nulls that no rewrite will mend, as an earlier release's does not. The catalog refuses the one engine that misreads them.
+func (p *publication) mayStay(table *tampv1.Table, run *tampv1.Run) bool {
+	lenient := table.GetMergingPaused() || p.wasRewritten(run)
+	return !slices.ContainsFunc(run.Files, func(file *tampv1.File) bool {
+		misfit := p.misfits[file.Path]
+		return misfit != nil && (!lenient || !errors.Is(misfit, parquet.ErrHalfNull))
+	})
+}
+
+// wasRewritten goes by the position, which a job's output takes from its input.
+func (p *publication) wasRewritten(run *tampv1.Run) bool {
+	input, submitted := p.rewriting[run.Position]
+	return submitted && input != run.Files[0].Path
 }
 
 func (p *publication) misfitOf(run *tampv1.Run) (misfit error) {
@@ -175,8 +190,7 @@ func (p *publication) rewrite(ctx context.Context, table *tampv1.Table, runs []*
 		}
 	}
 	for _, run := range runs {
-		// A job's output takes its input's position.
-		if input, submitted := p.rewriting[run.Position]; submitted && input != run.Files[0].Path {
+		if p.wasRewritten(run) {
 			return fmt.Errorf("a rewrite did not mend %w; replace its cell by the same rows", p.misfitOf(run))
 		}
 		submitting, cancel := p.Bound(ctx)

@@ -4,7 +4,7 @@
 
 **Cause.** That reader compares a chunk's nulls with its other values, where it means all of them.
 
-**Fix.** In a published table, both writers and merges leave out the statistics of such a chunk. Publishing has older files with such a chunk rewritten. The refusal no longer suggests another `User-Agent`.
+**Fix.** In a published table, both writers and merges leave out the statistics of such a chunk. Publishing has older files with such a chunk rewritten. At first it failed if an earlier release's worker kept the counts, so now those stay, as do a paused table's. The refusal no longer suggests another `User-Agent`.
 
 **Still open.** A file that a Go program writes by itself keeps its counts. To refuse it would fail sound writes by chance, for a reader that is refused anyway unless it hides its name. So that refusal stays. Release 0.8 is still untested, since one of its dependencies could not be had.
 

@@ -85,3 +85,19 @@ func TestPublishingEndsEveryIngestThatIsUnderWay(t *testing.T) {
 		}
 	}
 }
+
+func TestASalvageKnowsAReplayByItsHash(t *testing.T) {
+	for hash, want := range map[uint64]bool{1: true, 2: false} {
+		loser := newBackedUp()
+		loser.do(loser.coldStart(1))
+		head := loser.fork(t)
+		loser.wantVerdict(t, "the original", hashed(loser.step(1, "a", withChecksums(7)), 1), committedKind)
+		head.do(head.coldStart(2))
+		head.wantVerdict(t, "the other", hashed(head.step(1, "a", withChecksums(7)), hash), committedKind)
+		head.inheritLost(loser.Catalog)
+		list := salvage.get(head.Catalog).Lists[0]
+		if replayed, obstacle := head.judgeLost(head.prospectOf(list, &wire.SalvageStep{}), list.Ingests[0]); replayed != want {
+			t.Errorf("with the hash %d, replayed is %v: %s", hash, replayed, obstacle)
+		}
+	}
+}
