@@ -91,7 +91,11 @@ func (c *Checker) checkRewriting(t *table, in *cell) {
 	if t.newestWins() {
 		times += 5 // Newer runs of a quarter its size may have the oldest rewritten.
 	}
-	times += float64(len(t.deletions))
+	for _, d := range t.deletions {
+		if d.covers(in.key) {
+			times++
+		}
+	}
 	if t.purgesSoon() {
 		// A purge may rewrite the cell, but needs a new delete, and comes only once in a period or after a clock's jump.
 		periods := (t.lastWhole.received - in.ingested[0].lease.result.first.sent) / (t.purgePeriod() * 9 / 10)

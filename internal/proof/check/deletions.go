@@ -74,9 +74,16 @@ func (v deletedRows) judge(r arrivedRow) (may, must bool) {
 	return may, must
 }
 
-// mayBeDeleting reports whether a deletion may have been open at some moment between two times.
-func (t *table) mayBeDeleting(from, to time.Duration) bool {
-	return slices.ContainsFunc(t.deletions, func(d *deletion) bool { return d.mayBeOpen(from, to) })
+// mayBeDeleting reports whether a deletion may have been open in some of these cells, at some moment between two times.
+func (t *table) mayBeDeleting(cells *tampv1.ListFilesRequest, from, to time.Duration) bool {
+	return slices.ContainsFunc(t.deletions, func(d *deletion) bool { return d.mayBeOpen(from, to) && d.overlaps(cells) })
+}
+
+func (d *deletion) overlaps(b *tampv1.ListFilesRequest) bool {
+	a := d.GetCells()
+	precedes := func(last, first *int64) bool { return last != nil && first != nil && *last < *first }
+	return a == nil || (a.Partition == nil || b.Partition == nil || a.GetPartition() == b.GetPartition()) &&
+		!precedes(a.MaxWindow, b.MinWindow) && !precedes(b.MaxWindow, a.MinWindow)
 }
 
 func (d *deletion) mayBeOpen(from, to time.Duration) bool { return d.sent <= to && from <= d.ended }

@@ -237,6 +237,12 @@ func TestAnExcuseCoversOnlyWhatItExplains(t *testing.T) {
 			s.idleBeside(1100 * time.Millisecond)
 			s.merge(a, b)
 		}},
+		{"a deletion is a cause for a conflict only in its own cells", "false conflict", func(s *script, excused bool) {
+			s.ingest()
+			s.record(true, &Event_Deletion{&RowDeletion{TableId: s.id, Cells: &tampv1.Cells{MinWindow: new(pick[int64](excused, 0, 1))}, State: tampv1.DeletionState_DELETION_STATE_OPEN}})
+			cells := &tampv1.Replacement{TableId: s.id, Incarnation: 1, Cells: &tampv1.Cells{MaxWindow: new(int64(0))}, Read: []*tampv1.CellVersion{{Written: 1}}}
+			s.answer(commitCall(&tampv1.CommitRequest{Token: s.begin().GetToken(), Replace: cells}), conflict)
+		}},
 		{"only a store that forgets a delete brings an object back", "garbage left", func(s *script, excused bool) {
 			a := s.ingest()
 			out := s.merge(a)

@@ -189,7 +189,7 @@ func (c *Checker) checkConflict(l *lease, u use) {
 			return coversCell(s.cells, *cell) && (other.version == 0 || other.version > s.read[cell])
 		})
 	}
-	if s.table == t && !s.foreign && !t.mayBeDeleting(min(s.readAfter(), u.sent), u.received) &&
+	if s.table == t && !s.foreign && !t.mayBeDeleting(s.cells, min(s.readAfter(), u.sent), u.received) &&
 		!slices.ContainsFunc(t.cuts, func(k *cut) bool { return k.sent < u.received }) && !slices.ContainsFunc(t.leases, changed) {
 		c.violate(5, "false conflict", by(u.stamp), "%v got a conflict, although nothing but merges changed its cells", l.token)
 	}

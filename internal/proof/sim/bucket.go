@@ -227,6 +227,9 @@ func (b bucket) PutStream(_ context.Context, path string, body io.Reader, _ int6
 		return err
 	}
 	b.checkClaim(path)
+	if err := b.w.awaitHeldLinks(path); err != nil {
+		return err
+	}
 	var refusal error
 	err = b.change(func() {
 		if b.w.checkWithinRoot(path); b.followsLostClaim(path) {
@@ -250,6 +253,18 @@ func (b bucket) PutStream(_ context.Context, path string, body io.Reader, _ int6
 		}
 	})
 	return cmp.Or(err, refusal)
+}
+
+// awaitHeldLinks keeps a link on its way for as long as a test wants. Claims pass.
+func (w *world) awaitHeldLinks(path string) (err error) {
+	for err == nil && w.holdsLinks > 0 && !w.weather.healed {
+		if _, _, inChain := w.shardOfChainObject(path); !inChain || strings.HasSuffix(path, claimSuffix) {
+			break
+		}
+		w.heldLink = path
+		err = w.sleep(10 * ms)
+	}
+	return err
 }
 
 func (b bucket) Delete(_ context.Context, paths []string) (failed map[string]error) {

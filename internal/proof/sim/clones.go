@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -45,13 +46,13 @@ func (s *story) cloneAny(parent *world) bool {
 		genesis := proto.CloneOf(s.plan.genesis)
 		genesis.ClusterId, genesis.Incarnation, genesis.Settings, genesis.ClonedFrom = id, s.Uint32()|1, plan.GetSettings(), plan.GetParent()
 		genesis.Level = max(genesis.Level, wire.BaseLevel)
-		s.startClone(parent.branch(genesis), in, backup.IDOf(made))
+		s.startClone(parent.branch(genesis), in, backup.IDOf(made), asked)
 		return nil
 	})
 	return true
 }
 
-func (s *story) startClone(clone *world, in *store, from backup.ID) {
+func (s *story) startClone(clone *world, in *store, from backup.ID, asked time.Duration) {
 	s.logf("history %d is a clone of %v", clone.id, from)
 	clone.store, clone.takenOver = in, true
 	s.clones = append(s.clones, clone)
@@ -68,7 +69,7 @@ func (s *story) startClone(clone *world, in *store, from backup.ID) {
 		if clone.inPhase(chainstate.Lost, chainstate.Halted) {
 			clone.fail("the clone, history %d, has lost its chain", clone.id)
 		}
-		if !s.letGo[from] && !s.forked {
+		if !s.letGo[from] && (!s.forked || len(s.stores) == 1 && in.rolledBackAt < asked) {
 			clone.checkClonesFiles()
 		}
 	}
@@ -82,7 +83,7 @@ func (w *world) checkClonesFiles() {
 			continue
 		}
 		for _, path := range slices.Sorted(maps.Keys(liveFiles(h.shard.Catalog()))) {
-			if w.reach("checked: files of a clone"); w.store.objects[path] == nil && !strings.HasPrefix(path, w.root()+"/") {
+			if w.reach("checked: files of a clone"); w.store.objects[path] == nil && !w.store.excused[path] && !strings.HasPrefix(path, w.root()+"/") {
 				w.fail("Export: the clone, history %d, needs %s, which is gone", w.id, path)
 			}
 		}

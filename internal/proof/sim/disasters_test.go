@@ -22,7 +22,7 @@ func TestDisasters(t *testing.T) {
 		"three histories are alive", "another history continues a chain", "takeover adopts the head", "takeover keeps its log", "takeover follows a seal",
 		"phase: CHAIN_PHASE_LOST", "phase: CHAIN_PHASE_HALTED", "phase: CHAIN_PHASE_COPY", "phase: CHAIN_PHASE_SEALED",
 		"restored", "restored to an earlier time", "store moved", "move refused", "files given up", "ingests salvaged", "uploads of earlier epochs removed",
-		"revocation acknowledged", "export confirmed", "epoch's backup complete", "a clone deletes",
+		"revocation acknowledged", "export confirmed", "epoch's backup complete", "a clone deletes", "checked: backups across a move",
 		"checked: seals", "checked: looks before deletes", "checked: credentials", "checked: rows beside a delete", "checked: rows at the end", "checked: files of a clone",
 	}
 	for _, d := range disasters() {
@@ -120,6 +120,7 @@ func TestNarrowDisasters(t *testing.T) {
 			p.genesis.Settings.LeaseMs, p.ingestGap, p.mischief, p.writers, p.faultsFor = 2400, 50*ms, 1000, 3, 12*time.Second
 		}},
 		{"rollbacks under an eager collector", []string{"a rollback"}, func(p *plan) { p.collectGap = 20 * ms }},
+		{"backups between rollbacks", []string{"a rollback"}, func(p *plan) { p.archiving, p.choreSpeed, p.faultsFor = true, 20, 10*time.Second }},
 		{"restores beside deletes that fail or land late", []string{"a restore"}, func(p *plan) {
 			p.faults, p.faultGap, p.genesis.Settings.ShipEveryMs = only("lost and late"), 300*ms, 5000
 		}},

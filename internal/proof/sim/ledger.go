@@ -177,9 +177,6 @@ func (s *store) reviewChain(shard uint32) {
 	if before != nil && head != nil && head.by != before.by {
 		s.reach("another history continues a chain")
 		s.noteBeaten(before, head)
-		if before.followed && !s.includes(head, before) {
-			s.part(shard) // That seal never settled.
-		}
 	}
 	if head != nil {
 		s.noteArrival(head)
@@ -321,7 +318,7 @@ func (s *store) checkNotNeeded(path string, by *world) {
 // that has lost files by other means any object will do, but Tamp must not delete the last.
 func (s *store) checkRowStays(row *check.Row, going string, by *world) {
 	owed := s.owed[row.GetValue()]
-	if owed == nil || s.uploadsGivenUp {
+	if owed == nil || s.uploadsGivenUp && !by.mustEndWith(owed) {
 		return
 	}
 	shard := rules.ShardOfTableID(wire.TableID(owed.tables[0]))

@@ -36,7 +36,8 @@ func (b bucket) checkLooked(path string) {
 func (s *store) checkHeadKnows(path string, by *world) {
 	name, ours := rules.ParsePath(root, path)
 	head := s.heads[rules.ShardOfTableID(name.Table)]
-	if !ours || s.uploadsGivenUp || s.uploaded[path] == nil {
+	// An operator may remove what another history has uploaded.
+	if !ours || s.uploadsGivenUp && len(s.worlds) > 1 || s.uploaded[path] == nil {
 		return
 	}
 	if head == nil || name.Counter > s.stateAt(head).LastCounter() {

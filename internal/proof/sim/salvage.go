@@ -143,12 +143,17 @@ func (w *world) checkRowsAtTheEnd() {
 	}
 	for _, value := range slices.Sorted(maps.Keys(w.owed)) {
 		row := w.owed[value]
-		// No salvage can bring back what a rollback or a fork has left behind, or a sequence that another history has used.
-		if row.by != w || w.mayBeGone(row) || row.at <= w.adoptedAt && (w.forked || row.sequenced) {
+		if !w.mustEndWith(row) {
 			continue
 		}
 		if w.reach("checked: rows at the end"); counts[value] == 0 {
 			w.fail("Row: history %d acknowledged %s at %v, and lacks its rows", w.id, row.upload, row.at)
 		}
 	}
+}
+
+// mustEndWith reports whether the last history owes a row. No salvage can bring back what a rollback or a fork has left
+// behind, or a sequence that another history has used.
+func (w *world) mustEndWith(row *owedRow) bool {
+	return row.by == w && !w.mayBeGone(row) && (row.at > w.adoptedAt || !w.forked && !row.sequenced)
 }

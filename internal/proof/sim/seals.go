@@ -4,7 +4,7 @@ import "fmt"
 
 // A shard goes on in one store only. It may go on in both for three reasons:
 //
-//   - an operator has asked to go on without a seal, or has followed one that never settled;
+//   - an operator has asked to go on without a seal;
 //   - a rollback has gone back past one of that shard's seals, or to one;
 //   - that shard was taken over in the middle of a move, and then owes the old store a note.
 
@@ -39,10 +39,21 @@ func (s *store) checkSealed(l *link) {
 		s.reach("a takeover ends a move")
 		s.part(l.shard)
 	} else if !l.sealed && l == s.heads[l.shard] && other.settled[l.shard] != nil {
-		if s.reach("checked: seals"); !other.heads[l.shard].sealed && !other.endsWithNoteBefore(l) {
+		if s.reach("checked: seals"); !other.heads[l.shard].sealed && !other.endsWithNoteBefore(l) && !other.stopsAtBeatenSeal(l.shard) {
 			s.fail("Revocation: %v is settled in %v, while %v ends with %v, which is no seal", l, s, other, other.heads[l.shard])
 		}
 	}
+}
+
+// stopsAtBeatenSeal reports whether an operator has followed a seal, and nothing has settled here since. A rival's link may
+// have beaten that seal, but the rival must then stop.
+func (s *store) stopsAtBeatenSeal(shard uint32) bool {
+	for l := range s.written {
+		if l != nil && l.followed && l.shard == shard && l.name >= s.settled[shard].name {
+			return true
+		}
+	}
+	return false
 }
 
 // endsWithNoteBefore reports whether a store's head is in the past of the other's link, and has a note, as one gets that has beaten a seal.

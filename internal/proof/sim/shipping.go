@@ -91,12 +91,21 @@ func (h *host) inspectChain() {
 			h.fail("%v has lost its store, and there is no other history: %v", h, state)
 		}
 	}
+	h.inspectFloor(before)
 	if c := h.shard.Catalog(); h.leads() {
 		if h.group.id == catalog.ClusterShard {
 			h.store = h.storeAt(c.Settings().GetStore())
 		}
 		h.group.opened = h.group.opened || state.Phase() == chainstate.Open
 		h.opened = !slices.ContainsFunc(h.groups, func(g *group) bool { return !g.opened })
+	}
+}
+
+// inspectFloor checks the floor below which no orphan is swept, since the last count of orphans takes the shard's word for it.
+func (h *host) inspectFloor(before chainstate.State) {
+	floor, next := h.chain.GetEpoch().GetSparedBelow(), h.shard.Catalog().LastCounter()+1
+	if floor > before.GetEpoch().GetSparedBelow() && floor > next {
+		h.fail("%v spares the uploads below %d, and its next token is only %d", h, floor, next)
 	}
 }
 

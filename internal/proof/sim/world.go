@@ -12,6 +12,10 @@ import (
 // A world is one history of the cluster: its machines, their network and their clients. Most runs have only one.
 type world struct {
 	*universe
+	// While holdsLinks is above 0, no link of its own reaches a store. heldLink is the last that has waited.
+	holdsLinks int
+	heldLink   string
+
 	id   int
 	plan *plan
 	// ended is set once its machines are gone for good.
