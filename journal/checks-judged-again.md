@@ -1,0 +1,74 @@
+# Checks judged again
+
+Between the third release and the fourth, 23 groups of changes let more through some test. Many followed a failing seed, and few had a second reader.
+A model that wrote none of them judged 21 against today's code. The other two were dealt with elsewhere: a test of known seeds that passed on any error, and an engine that is tested under another `User-Agent`.
+
+## How
+
+Counters first showed how often each excuse applies, in 600 seeds of `TestDisasters`:
+
+| Condition | Seeds |
+| --- | --- |
+| An acknowledged row's object is deleted unchecked, after an operator has asked to remove earlier uploads | 412 |
+| The run counts as forked | 291 |
+| A backup need not be whole | 208 |
+| The same, though it was made wholly in that store, after its last rollback | 188 |
+| The operator's heeding of advice is the run's first fork | 1 |
+| No backup is checked in a store, since its chains come from two forks | 2 |
+| A backup is excused because it ended in the other store | 1 |
+| A seal that an operator followed is beaten | 0 |
+
+So the excuses that were added for single seeds hide little. The wide ones are the flags that, once set, last for the whole run.
+Then each excuse was narrowed where it could be, and a bug was planted in the product, and run under the old check and the new.
+
+## Narrowed
+
+| Check | What it now demands | Planted bug | Seeds that fail, before and after |
+| --- | --- | --- | --- |
+| Seals and revocations, once a rival beats a seal that an operator followed | The shard stays checked. The old store may end with the rival's link only while nothing settles there. No random seed got this far, so `TestAShardGoesOnInOneStoreThoughItsSealIsBeaten` stages it. | The rival ignores the seal, which was a real bug. | 0 and 12, of 12 |
+| A backup that ends in the other store | The end needs a deletion or the count. A register that arrives by a seal must bring its backups: nothing had compared the two. | A move forgets the backups that are not exported. | 0 and 3, of 100 |
+| Backups after a rollback, a partial copy, a takeover into a store, or a mix of chains | One that a single history has since made there has all its parts and links. With one store, it also binds every history and may not be disowned. A new narrow run makes backups between rollbacks. | After a rollback, each backup disowns the earlier ones. | 1 and 1, of 20. The old check saw it only by a panic of the harness. |
+| Rows, after an operator asks to remove earlier uploads | Each delete is still checked for the rows that the last history owes. With one history, the head must also know the file's token. | A takeover lists nothing for the salvage. | 2 of 20 after, at the delete. It was not run before; the last count of rows should have caught it. |
+| The floor below which orphans may stay | It never rises above the next token. The check had taken the product's word. | The floor is 49 tokens too high. | 0 and 10, of 50 |
+| Conflicts and rewriting beside a deletion | A deletion excuses them only in its own cells. | Any open deletion makes a replacement conflict. None was planted for rewriting. | 0 and 1, of 60 |
+| A clone's files | They are checked if the only fork is a rollback from before the clone. | None | |
+
+The bug that disowns backups passed all 100 fixed seeds of `TestDisasters` under the new check too, which is why the narrow run was added.
+
+## Left as they are
+
+| Check | Why | Planted bug |
+| --- | --- | --- |
+| The sweep of an upload that a twin committed | It is a known issue that [no store can know of](bugs/what-no-store-knows.md), and the excuse has its exact conditions. | None |
+| The simulated operator follows advice, starts a hopeless restore again, and overrides once | It does what the manual says. In the 600 seeds it gave up commits only after a fork, and files only if the store lacked some or had been rolled back. Needless advice to give up files would pass, once there are two stores. | None |
+| A name that was never issued goes with the earlier uploads | It may be a twin's, and the operator asked. Until then it is protected. | None |
+| A full store counts as overload | The flag needs a store that has been full, and must clear by the end. One that clears late would pass. | None |
+| No start is timed in a cell with an open deletion | The promise excepts rows on both sides of one, and the checker cannot tell the sides. A late merge of one side would pass. | None |
+| A suspected run's reassignment is not timed, and a lack of room ends a merge | The promise excepts backoff. `TestAnExcuseCoversOnlyWhatItExplains` has cases for quarantine, splitting and room. | None |
+| Orphans stay after a cold start | Each cold start needs its cause, and those orphans, like uploads for another copy's table, must go once an operator asks. | One member's reboot is a cold start: 2 of 20 fail. |
+| A claim that a takeover or a pause overtook may be low | Its sender could not know. Where a store hid links, the state's word for its past is tested only in runs that follow rows. | A claim ignores the log: 1 of 40 fails. |
+| A load's files may go early after jumps of the clock | Only by what they gained beyond 2 s, and the guarantees say so. | A hold ends early, by its slack and half its time: 4 of 60 fail. |
+| Chaos rots only the output of a whole merge | That is its load. Its tests still demand that some damaged output's inputs were kept. | None |
+| The model of ageing waits out a paused deletion | It tries again only while the table shows the pause or its revision rises. Any other refusal fails. | None |
+| The last checks wait for leaders, a removal or a purge, and cut the store off | Each wait has a limit, and fails at it. | None |
+| Rolling back every disk cuts the store off | It tests the checker, which must see the loss. | It is one. |
+| A storm begins no growth in its last check, and chaos judges a restored table by its backup's version | One that has begun must end. The runs that are judged are still those served. | None |
+| Five flaky tests, and six whose bounds or loads followed the product | They assert what they did, or what the product now promises. The idle rate's floor only shows that something was counted. | None |
+| The race detector waits 50 ms at an exit, and not 1 s | It can miss only a race with a goroutine that runs on after `main`. | None |
+| CI gives most tests a process each, and starts them while cores are free | No assertion changed. State that one test leaves for the next goes unseen, and so does Kubernetes unless it is named. | None |
+
+## Tests that are gone
+
+228 names of the third release's tests are gone. 172 were in the packages of stamps and their backups, which the chain replaced; their disasters were [traced before](bugs/two-guards-lost-with-their-tests.md).
+33 were of known bugs or of level 1. The other 23 were traced to their commits, by name alone: each has an heir there, or went in a commit that replaced its design. No bodies were compared.
+
+## Fresh seeds
+
+The narrowed checks found no bug of the product in 1,500 fresh seeds of `TestDisasters`.
+
+## Not tried
+
+- Chaos and the other tests of real processes were only read.
+- With two stores, any fork still ends the checks of exports across stores and of clones' files. Any fork ends that of rows from before an adoption.
+- The floor of orphans could rise again and again after one rollback, and pass.
+- Earlier uploads are removed only once writers have stopped, so no run has that beside an open lease.
