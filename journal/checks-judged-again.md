@@ -59,7 +59,7 @@ The bug that disowns backups passed all 100 fixed seeds of `TestDisasters` under
 
 ## Tests that are gone
 
-228 names of the third release's tests are gone. 172 were in the packages of stamps and their backups, which the chain replaced; their disasters were [traced before](bugs/two-guards-lost-with-their-tests.md).
+228 names of the third release's tests are gone. 172 tested stamps, and the backups and deleting that rested on them, which the chain replaced; their disasters were [traced before](bugs/two-guards-lost-with-their-tests.md).
 33 were of known bugs or of level 1. The other 23 were traced to their commits, by name alone: each has an heir there, or went in a commit that replaced its design. No bodies were compared.
 
 ## Fresh seeds
