@@ -38,7 +38,7 @@ func (c *Client) planClone(ctx context.Context, o *CloneOptions, genesis *tampv1
 			return fmt.Errorf("the parent: %w", err)
 		}
 		req.Parent.Root, req.Settings.Store = parent.GetSettings().GetRoot(), parent.GetSettings().GetStore()
-		if err := o.refuseHandedOver(ctx); err != nil {
+		if req.DroppedAfterExport, err = o.refuseHandedOver(ctx); err != nil {
 			return err
 		}
 	} else if o.Backup == "" {
@@ -78,7 +78,7 @@ func (c *Client) finishClone(ctx context.Context, options InitOptions, genesis *
 			return fmt.Errorf("the clone is not finished; repeat it once the parent can keep its backup: %w", err)
 		}
 		// An export that this misses will see the promise, and only lend its files.
-		if err := options.Clone.refuseHandedOver(ctx); err != nil {
+		if _, err := options.Clone.refuseHandedOver(ctx); err != nil {
 			return fmt.Errorf("the clone is not finished: %w", err)
 		}
 	}
@@ -86,26 +86,23 @@ func (c *Client) finishClone(ctx context.Context, options InitOptions, genesis *
 	return c.finishStart(ctx, options, "clone")
 }
 
-func (o *CloneOptions) refuseHandedOver(ctx context.Context) error {
+// refuseHandedOver returns the exported tables that were since dropped, which only some backups have.
+func (o *CloneOptions) refuseHandedOver(ctx context.Context) (dropped []uint64, _ error) {
 	if o.AllowMissing {
-		return nil
+		return nil, nil
 	}
 	tables, err := o.Parent.ListHandedOver(ctx)
 	if err != nil {
-		return fmt.Errorf("the parent: %w", err)
+		return nil, fmt.Errorf("the parent: %w", err)
 	}
 	for _, t := range tables {
-		advice := `If none has it, end that with "tamp resume --deleting --exported"`
-		if t.GetDroppedAfterExport() {
-			if o.Backup == "" {
-				continue
-			}
-			advice = "It has since been dropped, so name no backup, and the parent makes one without it"
+		if !t.GetDroppedAfterExport() {
+			return nil, conflict("the parent has exported table %q, so an importer may delete its files under the clone. "+
+				`If none has it, end that with "tamp resume --deleting --exported". If the clone can do without the exported tables, add --allow-missing`, t.GetSpec().GetName())
 		}
-		return conflict("the parent has exported table %q, so an importer may delete its files under the clone. "+
-			"%s. If the clone can do without the exported tables, add --allow-missing", t.GetSpec().GetName(), advice)
+		dropped = append(dropped, t.GetId())
 	}
-	return nil
+	return dropped, nil
 }
 
 func (o *CloneOptions) tellUndone(report *tampv1.TakeoverReport) {

@@ -8,51 +8,99 @@ import (
 	"io"
 	"os"
 
+	"google.golang.org/protobuf/proto"
+
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
 
-// putBack stores checked copies at their files' own paths. No merge may ever read such a file, and so quarantine it.
-func (o ReplaceOptions) putBack(ctx context.Context, task *worker.Task, store worker.Store, olds, checked []*tampv1.File, copies map[string]string) error {
-	for i, old := range olds {
-		if old.Bytes != checked[i].Bytes || old.Checksum != nil && !sameBytes(old, checked[i]) {
-			return fmt.Errorf("nothing was changed: %q is not quarantined, so its copy must have the same bytes", old.Path)
+// putBack stores exact copies at their files' own paths. No merge may ever read such a file, and so quarantine it.
+// It takes no ingest, which an exported table would refuse.
+func (o ReplaceOptions) putBack(ctx context.Context, store worker.Store, table *tampv1.Table, run *tampv1.Run) (ReplaceReport, error) {
+	report := ReplaceReport{Version: table.Version}
+	for _, given := range o.Copies {
+		old := fileIn(run, given.Path)
+		if err := o.judgeExactCopy(ctx, localCopy{store, given.Local}, table.Spec, run, old); err != nil {
+			return ReplaceReport{}, err
 		}
-		if o.TrustCopies {
-			continue
-		}
-		if err := refuseToOverwriteSound(ctx, task, old, checked[i]); err != nil {
-			return fmt.Errorf("nothing was changed: %w", err)
-		}
+		report.Files = append(report.Files, old)
 	}
-	for _, old := range olds {
-		source, err := os.Open(copies[old.Path])
+	for i, old := range report.Files {
+		source, err := os.Open(o.Copies[i].Local)
 		if err == nil {
 			err = errors.Join(store.Put(ctx, old.Path, source, int64(old.Bytes)), source.Close())
 		}
 		if err != nil {
-			return err
+			return ReplaceReport{}, err
 		}
 	}
-	return nil
+	return report, nil
+}
+
+// A localCopy is a store in which every object has the bytes of one local file.
+type localCopy struct {
+	worker.Store
+	name string
+}
+
+func (c localCopy) Get(_ context.Context, _ string, offset, length int64) (io.ReadCloser, error) {
+	source, err := os.Open(c.name)
+	if err != nil {
+		return nil, err
+	}
+	return struct {
+		io.Reader
+		io.Closer
+	}{io.NewSectionReader(source, offset, length), source}, nil
+}
+
+// describe declares it as the old file was.
+func (c localCopy) describe(old *tampv1.File) (*tampv1.File, error) {
+	source, err := os.Open(c.name)
+	if err != nil {
+		return nil, err
+	}
+	defer source.Close()
+	checksum, err := worker.Checksum(source)
+	size, seekErr := source.Seek(0, io.SeekCurrent)
+	file := proto.CloneOf(old)
+	file.Bytes, file.Checksum = uint64(size), &checksum
+	return file, errors.Join(err, seekErr)
+}
+
+func (o ReplaceOptions) judgeExactCopy(ctx context.Context, local localCopy, spec *tampv1.TableSpec, run *tampv1.Run, old *tampv1.File) error {
+	file, err := local.describe(old)
+	if err != nil {
+		return noSoundCopy(old, err)
+	}
+	if err := o.judgeCopy(ctx, local, spec, run, old, file, local.name); err != nil {
+		return err
+	}
+	if old.Bytes != file.Bytes || old.Checksum != nil && !sameBytes(old, file) {
+		return fmt.Errorf("nothing was changed: %q is not quarantined, so its copy must have the same bytes", old.Path)
+	}
+	if o.TrustCopies {
+		return nil
+	}
+	return refuseToOverwriteSound(ctx, local, old, file)
 }
 
 // refuseToOverwriteSound is needed since, in some formats, files with other rows have the same checksum.
-func refuseToOverwriteSound(ctx context.Context, task *worker.Task, old, file *tampv1.File) error {
-	has, err := hashOf(ctx, task, old)
+func refuseToOverwriteSound(ctx context.Context, local localCopy, old, file *tampv1.File) error {
+	has, err := hashOf(ctx, local.Store, old)
 	if _, bad := errors.AsType[*worker.BadInputError](err); bad {
 		return nil
 	}
-	gets, copyErr := hashOf(ctx, task, file)
+	gets, copyErr := hashOf(ctx, local, file)
 	if err = errors.Join(err, copyErr); err != nil || has == gets {
 		return err
 	}
-	return markf(ErrUnprovenCopy, "%q matches its checksum, and the copy has other bytes", old.Path)
+	return markf(ErrUnprovenCopy, "nothing was changed: %q matches its checksum, and %s has other bytes", old.Path, local.name)
 }
 
 // hashOf fails with a BadInputError if the object is missing, or does not match its checksum.
-func hashOf(ctx context.Context, task *worker.Task, f *tampv1.File) (string, error) {
-	body, err := task.Open(ctx, f)
+func hashOf(ctx context.Context, store worker.Store, f *tampv1.File) (string, error) {
+	body, err := worker.NewTask(&tampv1.Lease{}, store, nil).Open(ctx, f)
 	if err != nil {
 		return "", err
 	}

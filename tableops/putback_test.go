@@ -62,3 +62,14 @@ func TestALostFileWithNoChecksumIsPutBackOnTrust(t *testing.T) {
 		t.Error("the object has other bytes")
 	}
 }
+
+func TestALostFileOfAnExportedTableIsPutBack(t *testing.T) {
+	cluster, table := startCluster(), newName()
+	file := addRuns(cluster, table, "a")[0]
+	sound := stored(t, file)
+	exported := must(cluster.Client.AlterTable(t.Context(), &tampv1.AlterTableRequest{Table: table, DeletingPaused: new(true), Exported: new(true)}))
+	lose(file)
+	requireKind(t, replaceWith(t, table, file.Path, sound, false), nil)
+	requireKeys(t, table, "a")
+	must(cluster.Client.AlterTable(t.Context(), &tampv1.AlterTableRequest{Table: table, Revision: exported.Revision, Exported: new(false)}))
+}

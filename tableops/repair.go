@@ -12,7 +12,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/quarrystone/tamp/format/parquet"
 	"github.com/quarrystone/tamp/internal/remote"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
@@ -98,19 +97,18 @@ func (c Cluster) ReplaceFiles(ctx context.Context, o ReplaceOptions) (ReplaceRep
 	if err != nil {
 		return ReplaceReport{}, err
 	}
-	return o.replace(ctx, conn, table, run, copies, isSetApart)
-}
-
-func (o ReplaceOptions) replace(ctx context.Context, conn *connection, table *tampv1.Table, run *tampv1.Run, copies map[string]string, isSetApart bool) (ReplaceReport, error) {
-	spec := table.Spec
-	if !isSetApart {
-		run.Files = slices.DeleteFunc(run.Files, func(f *tampv1.File) bool { return copies[f.Path] == "" })
-	}
 	store, err := conn.openStore()
 	if err != nil {
 		return ReplaceReport{}, err
 	}
 	defer store.Close()
+	if !isSetApart {
+		return o.putBack(ctx, store, table, run)
+	}
+	return o.replace(ctx, conn, store, table.Spec, run, copies)
+}
+
+func (o ReplaceOptions) replace(ctx context.Context, conn *connection, store worker.Store, spec *tampv1.TableSpec, run *tampv1.Run, copies map[string]string) (ReplaceReport, error) {
 	ingest, err := conn.beginCopy(ctx, o.Table)
 	if err != nil {
 		return ReplaceReport{}, err
@@ -118,33 +116,12 @@ func (o ReplaceOptions) replace(ctx context.Context, conn *connection, table *ta
 	defer ingest.Close()
 	task, files := worker.NewTask(ingest.Lease.Lease, store, ingest), make([]*tampv1.File, len(run.Files))
 	for i, old := range run.Files {
-		if files[i], err = rewrite(ctx, task, i, old, copies[old.Path]); err == nil {
-			err = checkCopy(ctx, store, spec, old, files[i])
+		if files[i], err = rewrite(ctx, task, i, old, copies[old.Path]); err != nil {
+			return ReplaceReport{}, noSoundCopy(old, err)
 		}
-		if err == nil && copies[old.Path] != "" && spec.Format == parquet.Name && !sameBytes(old, files[i]) {
-			err = checkFit(ctx, store, spec, run, files[i])
-		}
-		if err != nil {
-			return ReplaceReport{}, fmt.Errorf("nothing was changed: there is no sound copy of %q: %w", old.Path, err)
-		}
-		if copies[old.Path] == "" || o.TrustCopies {
-			continue
-		}
-		doubt := doubtAbout(spec, old, files[i])
-		if doubt == "" {
-			if doubt, err = doubtAboutOrder(ctx, store, spec, old, files[i]); err != nil {
-				return ReplaceReport{}, fmt.Errorf("nothing was changed: %w", err)
-			}
-		}
-		if doubt != "" {
-			return ReplaceReport{}, markf(ErrUnprovenCopy, "nothing was changed: nothing shows that %s has the rows of %q, since %s", copies[old.Path], old.Path, doubt)
-		}
-	}
-	if !isSetApart {
-		if err := o.putBack(ctx, task, store, run.Files, files, copies); err != nil {
+		if err := o.judgeCopy(ctx, store, spec, run, old, files[i], copies[old.Path]); err != nil {
 			return ReplaceReport{}, err
 		}
-		return ReplaceReport{run.Files, table.Version}, nil
 	}
 	committing, cancel := conn.Bound(ctx)
 	defer cancel()

@@ -16,6 +16,34 @@ import (
 	"github.com/quarrystone/tamp/worker"
 )
 
+func noSoundCopy(old *tampv1.File, err error) error {
+	return fmt.Errorf("nothing was changed: there is no sound copy of %q: %w", old.Path, err)
+}
+
+// judgeCopy is given a file that was made from a local one, or with "" from the old object.
+func (o ReplaceOptions) judgeCopy(ctx context.Context, store worker.Store, spec *tampv1.TableSpec, run *tampv1.Run, old, file *tampv1.File, local string) error {
+	err := checkCopy(ctx, store, spec, old, file)
+	if err == nil && local != "" && spec.Format == parquet.Name && !sameBytes(old, file) {
+		err = checkFit(ctx, store, spec, run, file)
+	}
+	if err != nil {
+		return noSoundCopy(old, err)
+	}
+	if local == "" || o.TrustCopies {
+		return nil
+	}
+	doubt := doubtAbout(spec, old, file)
+	if doubt == "" {
+		if doubt, err = doubtAboutOrder(ctx, store, spec, old, file); err != nil {
+			return fmt.Errorf("nothing was changed: %w", err)
+		}
+	}
+	if doubt != "" {
+		return markf(ErrUnprovenCopy, "nothing was changed: nothing shows that %s has the rows of %q, since %s", local, old.Path, doubt)
+	}
+	return nil
+}
+
 // checkCopy has only the size to go by in a format that is not built in.
 func checkCopy(ctx context.Context, store worker.Store, spec *tampv1.TableSpec, old, file *tampv1.File) error {
 	if f, notBuiltIn := builtin.Of(spec); notBuiltIn == nil {

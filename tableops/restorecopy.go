@@ -172,7 +172,7 @@ func (r *tableRestore) noteIfDamaged(ctx context.Context, store *s3store.Store, 
 	if _, sum, err := store.Checksum(ctx, f.Path); err != nil || bytes.Equal(sum, binary.BigEndian.AppendUint32(nil, f.GetChecksum())) {
 		return err
 	}
-	_, err := hashOf(ctx, worker.NewTask(&tampv1.Lease{}, store, nil), f)
+	_, err := hashOf(ctx, store, f)
 	if _, bad := errors.AsType[*worker.BadInputError](err); bad {
 		r.damaged.Store(&f.Path)
 		return nil

@@ -8,7 +8,7 @@ Found by a model that tested the operator's tools on real processes.
 | It refused the exact copy of a lost file that was imported with no checksum, even with `--yes`. | The same shortcut needed a checksum. | The shortcut is gone. Every copy passes the same checks, and only the last step differs. | `TestALostFileWithNoChecksumIsPutBackOnTrust` |
 | `table restore` reported success with a rotten file. | It compared only files that have no checksum of their own. | It compares each copy with its checksum, finishes, and then fails naming the copy. | `TestARestoreNamesADamagedFileAndKeepsTheOthers` |
 
-Each test failed without its fix. Stopping the restore at the rotten file was considered. One bad file would then keep all the others from being restored.
+Each test failed without its fix. The first fix uploaded the copy under an ingest to check it, which an exported table refuses. It is now checked where it lies (`TestALostFileOfAnExportedTableIsPutBack`). Stopping the restore at the rotten file was considered. One bad file would then keep all the others from being restored.
 
 **Cost.** A restore asks the store once more for each file, and reads the copy if the store gives no CRC32C of it.
 

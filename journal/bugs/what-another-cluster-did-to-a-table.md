@@ -12,4 +12,4 @@ Each test failed without its fix.
 
 **Not chosen.** Refusing every backup from before an export's end would refuse sound clones after an export that nobody imported. Closing a clone's table if its parent had only dropped imported rows failed the test of every door, which was right: nothing is doubled then.
 
-**Cost.** While such a dropped table has files, a clone that names *any* backup needs `--allow-missing`. A fresh export whose first new runs the source has only imported is refused, if an earlier export had merged files.
+**Cost.** A clone of a backup that has such a table needs `--allow-missing`. At first that of any named backup did, which the next tester rightly called a bug. A fresh export whose first new runs the source has only imported is refused, if an earlier export had merged files.

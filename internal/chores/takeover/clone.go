@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -68,6 +70,9 @@ func (o Operator) CheckClone(ctx context.Context, req *tampv1.CheckCloneRequest)
 	if err == nil && !req.GetAllowMissing() {
 		err = lackOf(ctx, vault, in)
 	}
+	if err == nil {
+		err = refuseTables(ctx, vault, in, req.GetDroppedAfterExport())
+	}
 	if err != nil {
 		return nil, refusef("cannot clone %s: %v", in.ID, err)
 	}
@@ -79,6 +84,22 @@ func (o Operator) CheckClone(ctx context.Context, req *tampv1.CheckCloneRequest)
 
 func (o Operator) vaultOf(parent *tampv1.Parent, own place) *backup.Vault {
 	return backup.NewVault(o.Env, own.store, &tampv1.Settings{Root: parent.GetRoot()})
+}
+
+func refuseTables(ctx context.Context, vault *backup.Vault, in backup.Info, exported []uint64) error {
+	for shard := uint32(0); shard < in.Shards && len(exported) > 0; shard++ {
+		state, err := vault.Load(ctx, in, shard)
+		if err != nil {
+			return err
+		}
+		for t := range state.TablesAfter(0) {
+			if !t.Dropped() && slices.Contains(exported, uint64(t.ID())) {
+				return fmt.Errorf("the parent has exported and dropped table %q, so an importer may delete its files under the clone. "+
+					"Clone a later backup, or if the clone can do without that table, add --allow-missing", t.Spec().GetName())
+			}
+		}
+	}
+	return nil
 }
 
 func lackOf(ctx context.Context, vault *backup.Vault, in backup.Info) error {

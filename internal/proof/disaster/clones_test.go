@@ -570,7 +570,9 @@ func TestAParentThatIsUpgradedKeepsTheFilesOfItsOldBackupsClone(t *testing.T) {
 	parent.wantFailure("was cloned", "backup", "delete", plain.ID)
 	parent.wantFailure("needs its parent running", cloneOnto(clone.spare(), "--backup", plain.ID, "--store-endpoint", s.endpoint, "--bucket", storetest.Bucket)...)
 	second := clone.spare()
-	parent.tamp(cloneOnto(second, "--backup", plain.ID)...)
+	parent.wantFailure("an importer may delete its files", cloneOnto(second, "--backup", plain.ID)...)
+	parent.tamp("backup", "check", plain.ID)
+	parent.tamp(cloneOnto(second, "--backup", plain.ID, "--allow-missing")...)
 	second.wantRecorded(plain)
 }
 

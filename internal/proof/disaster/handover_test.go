@@ -45,7 +45,7 @@ func TestABackupLendsNoTableThatWasHandedOverAndThenDropped(t *testing.T) {
 	r.wantFailure(why, "export", "--backup", backup)
 	r.wantFailure(why, cloneOnto(clone, "--backup", backup)...)
 	r.tamp("export", "--backup", backup, tables[1])
-	r.tamp(cloneOnto(clone)...)
+	r.tamp(cloneOnto(clone, "--backup", r.tamp("backup", "create"))...)
 }
 
 func TestARemovalAsksAboutImportedOriginalsThatAreUnneeded(t *testing.T) {

@@ -25,7 +25,9 @@ func (s *Service) worstWithin(ctx context.Context, prefix string) []*tampv1.Tabl
 	}
 	_ = read[tampv1.ListTablesResponse]{
 		method: tampv1.Tamp_ListTables_FullMethodName, request: &tampv1.ListTablesRequest{Prefix: prefix}, send: keep,
-		local: func(shard uint32) error { return s.sendTables(ctx, shard, &tampv1.ListTablesRequest{Prefix: prefix}, keep) },
+		local: func(shard uint32) error {
+			return s.sendTables(ctx, shard, &tampv1.ListTablesRequest{Prefix: prefix}, keep)
+		},
 	}.ofAllShards(ctx, s)
 	return worst
 }

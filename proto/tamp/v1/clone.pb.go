@@ -28,9 +28,11 @@ type CheckCloneRequest struct {
 	// Its backup may be "latest".
 	Parent *Parent `protobuf:"bytes,2,opt,name=parent,proto3" json:"parent,omitempty"`
 	// Go on though the store lacks files of the backup.
-	AllowMissing  bool `protobuf:"varint,3,opt,name=allow_missing,json=allowMissing,proto3" json:"allow_missing,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AllowMissing bool `protobuf:"varint,3,opt,name=allow_missing,json=allowMissing,proto3" json:"allow_missing,omitempty"`
+	// The ids of the parent's tables that were dropped after an export. A backup that has one is refused.
+	DroppedAfterExport []uint64 `protobuf:"varint,4,rep,packed,name=dropped_after_export,json=droppedAfterExport,proto3" json:"dropped_after_export,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CheckCloneRequest) Reset() {
@@ -82,6 +84,13 @@ func (x *CheckCloneRequest) GetAllowMissing() bool {
 		return x.AllowMissing
 	}
 	return false
+}
+
+func (x *CheckCloneRequest) GetDroppedAfterExport() []uint64 {
+	if x != nil {
+		return x.DroppedAfterExport
+	}
+	return nil
 }
 
 // What the genesis of a clone must have.
@@ -158,11 +167,12 @@ var File_proto_tamp_v1_clone_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_clone_proto_rawDesc = "" +
 	"\n" +
-	"\x19proto/tamp/v1/clone.proto\x12\atamp.v1\x1a\x1bproto/tamp/v1/cluster.proto\"\x90\x01\n" +
+	"\x19proto/tamp/v1/clone.proto\x12\atamp.v1\x1a\x1bproto/tamp/v1/cluster.proto\"\xc2\x01\n" +
 	"\x11CheckCloneRequest\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\x12'\n" +
 	"\x06parent\x18\x02 \x01(\v2\x0f.tamp.v1.ParentR\x06parent\x12#\n" +
-	"\rallow_missing\x18\x03 \x01(\bR\fallowMissing\"\x91\x01\n" +
+	"\rallow_missing\x18\x03 \x01(\bR\fallowMissing\x120\n" +
+	"\x14dropped_after_export\x18\x04 \x03(\x04R\x12droppedAfterExport\"\x91\x01\n" +
 	"\tClonePlan\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\x12'\n" +
 	"\x06parent\x18\x02 \x01(\v2\x0f.tamp.v1.ParentR\x06parent\x12\x16\n" +
