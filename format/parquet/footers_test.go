@@ -71,7 +71,7 @@ func TestAJobThatWaitsForMemoryHasOpenedOnlyAFewWideFiles(t *testing.T) {
 		return codec.(format.FileMerger).MergeFiles(ctx, task, runs)
 	})
 	synctest.Test(t, func(t *testing.T) {
-		if calls := answerTo(t, tb, grant, afterAnotherJob); len(calls) == 0 || calls[0].GetCommit() == nil {
+		if calls := answerTo(t, tb.store, grant, afterAnotherJob); len(calls) == 0 || calls[0].GetCommit() == nil {
 			t.Errorf("got %.200v, want a commit", calls)
 		}
 	})

@@ -1,6 +1,9 @@
 package parquet_test
 
 import (
+	"context"
+	"io"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -21,19 +24,49 @@ func TestAListTooLongForAWorkerAsksForALargerOne(t *testing.T) {
 	tb.mustIngest(t, fileOf(t, row{1, make([]bool, 1<<20)}))
 	grant.Lease.Table, grant.Lease.Job.Inputs = tb.spec, tb.runs
 	synctest.Test(t, func(t *testing.T) {
-		calls := answerTo(t, tb, grant, format.Merger(parquet.Format))
+		calls := answerTo(t, tb.store, grant, format.Merger(parquet.Format))
 		if len(calls) == 0 || calls[0].GetRelease().GetCause() != tampv1.ReleaseCause_RELEASE_CAUSE_NO_ROOM {
 			t.Errorf("got %.200v, want a release for lack of room", calls)
 		}
 	})
 }
 
+// A silentStore counts the reads that wait for it.
+type silentStore struct {
+	worker.Store
+	waiting atomic.Int32
+}
+
+func (s *silentStore) Get(ctx context.Context, _ string, _, _ int64) (io.ReadCloser, error) {
+	s.waiting.Add(1)
+	defer s.waiting.Add(-1)
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+// Each copy keeps a MiB outside the budget, of which this worker has 75 MiB for merging.
+func TestASmallWorkerCopiesFewInputsAtOnce(t *testing.T) {
+	grant, store := scripted.Grant(1), &silentStore{}
+	grant.Lease.Table, grant.Lease.Job.Inputs = newTable("k").spec, nil
+	for range 20 {
+		grant.Lease.Job.Inputs = append(grant.Lease.Job.Inputs, &tampv1.Run{Files: []*tampv1.File{{Path: "f", Bytes: 1 << 20, Checksum: new(uint32)}}})
+	}
+	synctest.Test(t, func(t *testing.T) {
+		time.AfterFunc(100*time.Millisecond, func() {
+			if copies := store.waiting.Load(); copies == 0 || copies > 75/16 {
+				t.Errorf("it copies %d at once", copies)
+			}
+		})
+		answerTo(t, store, grant, format.Merger(parquet.Format))
+	})
+}
+
 // answerTo returns the first calls that a worker of 100 MiB makes after a grant.
-func answerTo(t *testing.T, tb *table, grant *tampv1.Answer, merger worker.Merger) []*tampv1.Call {
+func answerTo(t *testing.T, store worker.Store, grant *tampv1.Answer, merger worker.Merger) []*tampv1.Call {
 	cluster := scripted.New(t, 1)
 	c, mergers := cluster.Client(), map[string]worker.Merger{parquet.Name: merger}
 	go func() {
-		_ = worker.Run(t.Context(), c, worker.Config{Store: tb.store, Slots: 1, MemoryBytes: 100 << 20, Mergers: mergers})
+		_ = worker.Run(t.Context(), c, worker.Config{Store: store, Slots: 1, MemoryBytes: 100 << 20, Mergers: mergers})
 	}()
 	cluster.Expect("poll").Answer(grant)
 	frame, _ := cluster.Within(time.Minute)

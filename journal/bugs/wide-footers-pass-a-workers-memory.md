@@ -11,4 +11,4 @@ That left 276 MiB. Each of a job's 16 downloads also kept a MiB outside the budg
 
 **Cost.** A job of wide files decodes its first few footers twice. A worker with under 256 MiB for merging copies fewer inputs at once.
 
-**Test.** `TestAJobThatWaitsForMemoryHasOpenedOnlyAFewWideFiles`.
+**Test.** `TestAJobThatWaitsForMemoryHasOpenedOnlyAFewWideFiles`, `TestASmallWorkerCopiesFewInputsAtOnce`.
