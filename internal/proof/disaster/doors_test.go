@@ -90,9 +90,9 @@ func tableStates() map[string]tableState {
 			o.await("the jobs to end", func() bool { return o.table(table).RunningJobs == 0 })
 		}},
 		"folded":    {mergeRule: newestWins, reach: command("table downsample TABLE --after 2d --step 5m --max x --yes"), closed: closedToAll("downsampled"), hasSecret: true},
-		"expired":   {mergeRule: appendOnly, reach: command("table retain TABLE 2d --yes"), closed: closedToAll("expired"), emptied: true},
+		"expired":   {mergeRule: appendOnly, reach: command("table retain TABLE 2d --yes"), closed: closedToAll("has expired"), emptied: true},
 		"deleting":  {mergeRule: appendOnly, reach: command("table delete-rows TABLE --where k=2 --yes"), closed: map[string]string{"salvage": "--undo-deletions"}, hasSecret: true},
-		"published": {mergeRule: appendOnly, reach: command("resume TABLE --merging; table alter TABLE --iceberg; pause TABLE --merging"), closed: map[string]string{"import": "published", "salvage": "published"}, hasSecret: true},
+		"published": {mergeRule: appendOnly, reach: command("resume TABLE --merging; table alter TABLE --iceberg; pause TABLE --merging"), closed: map[string]string{"import": "is published", "salvage": "is published"}, hasSecret: true},
 		// The salvaged write came before the drop, so it enters as it would have stayed: without the column.
 		"narrowed": {mergeRule: appendOnly, reach: dropSecret, closed: map[string]string{"put": "dropped", "import": "dropped"}},
 		"widened": {mergeRule: appendOnly, hasSecret: true, reach: func(o operator, table string) {
@@ -143,11 +143,11 @@ func (o operator) wantSamples(table string, hasSecret bool, keys ...int) {
 	}
 }
 
-func (r *rig) tryDoor(door, table string, state tableState) {
+func (r *rig) tryDoor(door string, state tableState) {
 	r.t.Helper()
-	err := doors[door](r, table)
-	if why := state.closed[door]; (err == nil) != (why == "") || !strings.Contains(strings.ReplaceAll(fmt.Sprint(err), table, ""), why) {
-		r.t.Errorf("table %s: got %v, want a refusal only with %q", table, err, why)
+	err := doors[door](r, door)
+	if why := state.closed[door]; (err == nil) != (why == "") || !strings.Contains(fmt.Sprint(err), why) {
+		r.t.Errorf("the %s got %v, want a refusal only with %q", door, err, why)
 	}
 	var keys []int
 	if !state.emptied {
@@ -156,7 +156,7 @@ func (r *rig) tryDoor(door, table string, state tableState) {
 	if err == nil {
 		keys = append(keys, 2)
 	}
-	r.wantSamples(table, state.hasSecret, keys...)
+	r.wantSamples(door, state.hasSecret, keys...)
 }
 
 // tryRepair loses a table's file. The first copy has its bits, in another type.
@@ -173,38 +173,38 @@ func (r *rig) tryRepair(table string, state tableState) {
 
 // The catalog has a like test, with the states that need no real file.
 func TestEveryDoorJudgesEveryStateOfAParquetTable(t *testing.T) {
-	r, states := start(t, oneNode), tableStates()
-	each := func(doors string, do func(door, table string, state tableState)) {
-		for name, state := range states {
-			for door := range strings.FieldsSeq(doors) {
-				do(door, name+"-"+door, state)
-			}
-		}
+	t.Parallel()
+	for name, state := range tableStates() {
+		t.Run(name, func(t *testing.T) { tryEveryDoor(t, state) })
 	}
-	const all = "put import salvage repair"
-	each(all, func(door, table string, state tableState) {
-		if r.createForSamples(table, state.mergeRule); door == "import" {
+}
+
+// tryEveryDoor gives each a table of its name.
+func tryEveryDoor(t *testing.T, state tableState) {
+	r, tables := start(t, oneNode), []string{"put", "import", "salvage", "repair"}
+	for _, table := range tables {
+		if r.createForSamples(table, state.mergeRule); table == "import" {
 			must(t, r.importSample(table, 1))
 		} else {
 			r.tamp("pause", table, "--merging") // As an import does, so that no rewrite races with a repair.
 			r.tamp("put", table, sampleFile(r.operator, 1, int32(-1)))
 		}
-	})
-	r.loseTo(func() {
-		each("salvage", func(_, table string, _ tableState) { must(t, doors["put"](r, table)) })
-	}, func() {})
+	}
+	r.loseTo(func() { must(t, doors["put"](r, "salvage")) }, func() {})
 	must(t, r.AddWorkers(1)) // Publishing rewrites files.
-	each(all, func(_, table string, state tableState) { state.reach(r.operator, table) })
+	for _, table := range tables {
+		state.reach(r.operator, table)
+	}
 
 	clone := r.emptyNodes(1)
 	r.tamp(cloneOnto(clone.operator)...)
-	each("put import", clone.tryDoor)
-	each("put import salvage", r.tryDoor)
-	each("repair", func(_, table string, state tableState) {
-		if !state.emptied {
-			r.tryRepair(table, state)
-		}
-	})
+	for _, door := range []string{"put", "import"} {
+		clone.tryDoor(door, state)
+		r.tryDoor(door, state)
+	}
+	if r.tryDoor("salvage", state); !state.emptied {
+		r.tryRepair("repair", state)
+	}
 	r.tamp("verify", "--contents")
 	clone.tamp("verify", "--contents")
 }
