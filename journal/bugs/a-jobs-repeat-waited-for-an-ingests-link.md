@@ -1,8 +1,8 @@
 # A job's repeated result waited for an ingest's link
 
-**Found by** a model, in fresh seeds of the simulator: 202000397 and 202000985 at be57b263e.
+**Found by** a model, by reading. It was its first guess at two slow commits in the simulator, which had [another cause](a-look-chased-its-own-links.md).
 
-**How it showed.** After a power cut, a job's commit took 9 s, which breaks promise 10.
+**How it showed.** In a test, a job's repeated result got no answer after a power cut, for as long as the store took no link.
 
 **Cause.** After a cold start, the answer to an ingest under an earlier token waits for a link. Jobs were excepted by their open lease. A result that had committed, and whose answer was lost, had none any more.
 

@@ -165,18 +165,24 @@ func (l *Listing) Long() bool { return len(l.objects) > s3store.PageSize }
 
 func (f Folder) lookFrom(ctx context.Context, from Name, p Path, mine Name) (*Listing, error) {
 	l, err := f.list(ctx, from)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
+	}
+	return l, f.Judge(l, p, mine)
+}
+
+// Judge is Look on a listing that Look or Glance has made for the same path.
+func (f Folder) Judge(l *Listing, p Path, mine Name) error {
+	switch {
 	case l.Last > mine:
-		return l, fmt.Errorf("%w: %s%s", ErrOvertaken, f.Prefix(), l.Last)
+		return fmt.Errorf("%w: %s%s", ErrOvertaken, f.Prefix(), l.Last)
 	case l.Last < mine:
-		return l, fmt.Errorf("%w: %s%s is absent", ErrBroken, f.Prefix(), mine)
+		return fmt.Errorf("%w: %s%s is absent", ErrBroken, f.Prefix(), mine)
 	}
 	if lacks := l.lacks(p); lacks != "" {
-		return l, fmt.Errorf("%w: %s%s is absent, or has another size", ErrBroken, f.Prefix(), lacks)
+		return fmt.Errorf("%w: %s%s is absent, or has another size", ErrBroken, f.Prefix(), lacks)
 	}
-	return l, nil
+	return nil
 }
 
 // lacks returns an object of a path that the listing does not show as it should, or "".

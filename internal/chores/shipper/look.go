@@ -24,18 +24,15 @@ const (
 
 // look is rule 2: a listing must show the turn's chain whole, with nothing after it.
 func (s *Shipper) look(ctx context.Context, at site, t *turn) (*chain.Listing, error) {
-	for mine := t.mine; ; {
-		listing, err := s.list(ctx, at, t.path, mine)
-		if found := s.found.Load(); err == nil && !t.needsCheckpoint && found.isOn(t.path) {
-			return listing, fmt.Errorf("%w: %w", chain.ErrBroken, found.fault)
-		}
-		// The turn may have written more since it was read.
-		now := s.turn.Load()
-		if !errors.Is(err, chain.ErrOvertaken) || now == nil || now.named.Claim() != mine.Claim() || listing.Last > now.named {
-			return listing, err
-		}
-		mine = listing.Last
+	listing, err := s.list(ctx, at, t.path, t.mine)
+	// The turn may have written more since it was read. It might do so during every listing, so this one must do.
+	if now := s.turn.Load(); errors.Is(err, chain.ErrOvertaken) && now != nil && now.named.Claim() == t.mine.Claim() && listing.Last <= now.named {
+		err = at.Judge(listing, t.path, listing.Last)
 	}
+	if found := s.found.Load(); err == nil && !t.needsCheckpoint && found.isOn(t.path) {
+		return listing, fmt.Errorf("%w: %w", chain.ErrBroken, found.fault)
+	}
+	return listing, err
 }
 
 func (s *Shipper) list(ctx context.Context, at site, p chain.Path, mine chain.Name) (*chain.Listing, error) {

@@ -82,6 +82,7 @@ type Checker struct {
 	events      int
 	leases      map[token]*lease
 	leaseOrder  []*lease
+	lastGrants  map[jobKey]grant
 	byPrefix    map[string]*lease
 	tables      map[uint64]*table
 	tableOrder  []*table

@@ -41,6 +41,9 @@ func (c *Checker) pastOf(t *table, in *cell) *cellPast {
 	for _, l := range t.attempts[in.key] {
 		from, end := c.endOf(l)
 		p.ends.add(from, end, l)
+		if unheard, found := c.unheardEndOf(l); found {
+			p.ends.add(unheard.at, moment{end.cause, unheard.at + unheard.duration}, l)
+		}
 		p.dividedFrom = min(p.dividedFrom, c.quarantineFrom(l))
 		renumbered = renumbered || l.result != nil && len(l.result.files) == 0
 	}

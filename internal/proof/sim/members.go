@@ -63,6 +63,7 @@ func (w *world) killForRemoval(n *node) {
 	w.weather.deathsEndAt = w.now + deathTime
 	w.after(deathTime, func() {
 		restart()
+		w.after(aftermath, w.reviewOutage) // No other fault may follow, and an outage is recorded only at its end.
 		w.recordFault(&check.Fault{Kind: "death", Target: fmt.Sprint("n", n.id), Effect: check.Effect_EFFECT_FAILOVER}, start, aftermath)
 	})
 }

@@ -342,6 +342,11 @@ func (s *server) Forward(to uint64, f *wire.Forward) {
 
 // Report implements shard.Env.
 func (h *host) Report(to uint64, r *wire.Report) {
+	for reply := range r.Replies {
+		if granted := reply.Outcome.GetLease(); granted.GetJob() != nil && h.checker != nil {
+			h.checker.NoteGrant(h.now, reply.Outcome.GetTableId(), granted)
+		}
+	}
 	data, from := h.encode(r), h.node.id
 	h.send(from, to, func(peer *server) {
 		peer.door.Report(peer.clock(), from, decode[wire.Report](h.world, data))

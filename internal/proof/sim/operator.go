@@ -40,8 +40,9 @@ func (o *operator) ask(record *check.Admin, cmd *wire.Command, done func(*wire.O
 			o.ask(record, cmd, done)
 			return
 		}
-		// A shard takes no write from an override until its takeover. A client tries again.
-		closed := slices.ContainsFunc(o.groups, func(g *group) bool { return g.closedAt >= sent })
+		// A shard takes no write from an override until its takeover, nor from a cold start until its first look. A client tries again.
+		closed := slices.ContainsFunc(o.groups, func(g *group) bool { return g.closedAt >= sent }) ||
+			outcome.GetRefusal().GetReason() == catalog.AwaitFirstLook().GetRefusal().GetReason()
 		if refusal := outcome.GetRefusal(); closed && refusal.GetCode() == tampv1.RefusalCode_REFUSAL_CODE_THROTTLED {
 			o.reach("call held back after an override")
 			o.after(time.Duration(refusal.GetRetryAfterMs())*ms, func() { o.ask(record, cmd, done) })

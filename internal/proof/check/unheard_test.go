@@ -1,0 +1,36 @@
+package check
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+func TestAnAttemptThatNobodyHeardOfExcusesAStartOnlyForItsLease(t *testing.T) {
+	for _, test := range []struct {
+		granted, late bool
+		after         time.Duration
+	}{{true, false, 900 * time.Millisecond}, {true, true, 1100 * time.Millisecond}, {false, true, 0}} {
+		c := New()
+		s := newScript(c.Add)
+		s.spec.Policy.FanIn = 3
+		runs := []*tampv1.Run{s.ingest(), s.ingest(), s.ingest()}
+		heard := s.poll(runs[0])
+		s.answer(&tampv1.Call{Request: &tampv1.Call_Release{Release: &tampv1.ReleaseRequest{Token: heard.GetToken(), Cause: failed}}}, late)
+		if unheard := proto.CloneOf(heard); test.granted {
+			s.counter++
+			unheard.Token.Counter = s.counter
+			c.NoteGrant(s.now, s.id, unheard)
+		}
+		s.idleBeside(leaseTime + test.after)
+		s.merge(runs[1:]...)
+		report := c.Finish()
+		if slices.ContainsFunc(report.Violations, func(v Violation) bool { return v.Rule == "late job start" }) != test.late {
+			t.Errorf("%+v: %v", test, report.Err())
+		}
+	}
+}
