@@ -25,7 +25,7 @@ func TestAJobsRepeatedResultDoesNotWaitForAnIngestsLink(t *testing.T) {
 		c.Store.Before(noWrites)
 		c = c.Image().Start(c.T).Table("t")
 		c.Ingest(1)
-		if c.Ask(ingest.Commit) != nil || c.Ask(ingest.Commit) != nil {
+		if first, repeat := c.Ask(ingest.Commit), c.Ask(ingest.Commit); first != nil || repeat != nil {
 			c.T.Fatal("an ingest from before the power cut was answered with no link")
 		}
 		for _, want := range []tampv1.VerdictKind{tampv1.VerdictKind_VERDICT_KIND_COMMITTED, tampv1.VerdictKind_VERDICT_KIND_ALREADY_COMMITTED} {

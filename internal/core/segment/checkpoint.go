@@ -26,7 +26,7 @@ type Checkpoint struct {
 	// Preface is written first. Whoever sets it must consume it before Open.
 	Preface []byte
 	// Annex is not written. It is for whoever stores the checkpoint to keep apart from it, and may be nil.
-	Annex *Annex
+	Annex    *Annex
 	manifest []byte
 	root     io.WriterTo
 }

@@ -33,7 +33,7 @@ func TestListingsOfLargeRunsTakeTurns(t *testing.T) {
 		handler := s.NumberRequests(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 			ctx, endCall := context.WithCancel(peer.NewContext(t.Context(), &peer.Peer{Addr: bufconn.Listen(1).Addr()}))
 			ctx = metadata.NewIncomingContext(ctx, metadata.Pairs(intake.RequestHeader, r.Header.Get(intake.RequestHeader)))
-			if awaitRoom := s.largeRuns.roomFor(streamIn{ctx: ctx}); awaitRoom(packed) == nil && awaitRoom(packed) == nil {
+			if awaitRoom := s.largeRuns.roomFor(streamIn{ctx: ctx}); awaitRoom(packed) == nil && awaitRoom(packed+1) == nil {
 				begun.Add(1)
 			}
 			endCall()
