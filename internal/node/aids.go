@@ -57,13 +57,15 @@ func (h *shardHost) loadRebuildAids(boot *replica.Boot) {
 	}
 }
 
-// noteSite follows publish.
+// noteSite follows publish and each apply, since the node may be stopped just after a move.
 func (h *shardHost) noteSite() {
 	site, noted := h.shard.Catalog().ChainSite(), h.site.latest.Load()
-	if h.view.Load().settings == nil || site.Store.GetEndpoint() == "" || noted != nil && sameSite(site, *noted) {
+	if noted != nil && site == *noted || h.view.Load().settings == nil || site.Store.GetEndpoint() == "" || h.shard.LostTo() != nil {
 		return
 	}
-	h.site.latest.Store(new(site))
+	if h.site.latest.Store(new(site)); noted != nil && sameSite(site, *noted) {
+		return
+	}
 	h.inBackground(func() {
 		for err := h.saveSite(); err != nil && h.outlast("note where its store is", err); {
 			err = h.saveSite()

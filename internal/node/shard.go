@@ -153,7 +153,6 @@ func (h *shardHost) tick(now time.Duration) {
 	status, last := h.shard.Replica().Status(), h.view.Load()
 	if now-last.at >= publishEvery || status.State != last.status.State || status.Leader != last.status.Leader {
 		h.publish(now)
-		h.noteSite()
 		h.narrator.observe(now, status)
 		h.narrator.observeThrottling(now, h.view.Load().status.Throttled)
 	}
@@ -177,6 +176,7 @@ func (h *shardHost) advance(now time.Duration) (more bool) {
 	}
 	h.exchanged = !h.exchanged && h.produced && h.shard.Replica().HasUnapplied()
 	more = h.exchanged || h.shard.Advance(now)
+	h.noteSite()
 	h.countCommands()
 	if h.produced {
 		h.produced = false

@@ -46,6 +46,7 @@ func (h *shardHost) publish(now time.Duration) {
 		v.settings = h.shard.Catalog().Settings()
 	}
 	h.view.Store(v)
+	h.noteSite()
 }
 
 // hasCaughtUp reports whether the replica has applied what was committed when it first heard a leader after its recovery.

@@ -14,7 +14,7 @@ The same model found four limits that fell on the wrong party.
 | --- | --- | --- |
 | One host's stuck listings got another's steady one ended | The client that holds the most loses its own | `TestTheClientWhoseAnswersHoldTheMostLosesThem` |
 | All listings that one member relayed counted as one client's | A relay names its client | `TestARelayWaitsForAReplicaThatShowsLifeAndNamesItsClient` |
-| A relay gave up on a listing of the past beside a slow store | The replica sends its headers first | The same |
+| A relay gave up on a listing of the past beside a slow store | The replica sends its headers once the store has answered it. Sending them before that kept the relay at a replica whose store hung. | The same |
 | The balancer gave shards back to a member whose reads hung | Such a read counts as a stall | `TestALeaderWhoseReadsHangSaysSoAndHandsOver` |
 
 **Options.** A bound in each leader would multiply by the shards, and could only drop results. Refusing a listing that has no room would fail sound followers. At first a listing kept its room while it met large runs, and a model showed that 24 steady readers then held up another for 30 s. It now lapses after 1 s: `TestSteadyReadersOfLargeRunsKeepNobodyWaiting`.

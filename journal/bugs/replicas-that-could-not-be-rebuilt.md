@@ -16,3 +16,5 @@
 **Cost.** Each snapshot of a shard with a store writes one more file, with the log since the last link.
 
 The annex was at first bounded by the outbox, which [a long outage overflowed](a-long-outage-left-no-way-to-rebuild.md).
+
+The place was at first noted only when a tick renewed the status, which frequent requests for status put off. A node that stopped just after a move then kept the old one, and the test failed now and then. It is now noted after each apply.

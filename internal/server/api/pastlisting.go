@@ -72,10 +72,14 @@ func (s *Service) listAt(shard uint32, genesis *tampv1.Genesis, at time.Time, re
 	if err := s.readShard(ctx, shard, func(c *catalog.Catalog) { incarnation = c.Incarnation() }); err != nil {
 		return statusOfFault(err)
 	}
-	showLife(stream) // The store may be slow.
 	vault, chain, err := s.vault(ctx)
 	if err != nil {
 		return err
+	}
+	if relayed(ctx) != "" { // The rest may be slow, and is worth waiting for only where the store answers.
+		if _, err := vault.Now(ctx); err == nil {
+			showLife(stream)
+		}
 	}
 	// A takeover may give the same time another state.
 	past, err := s.pasts.load(ctx, pastKey{fmt.Sprint(incarnation, at.UnixMilli()), req.Table}, func(ctx context.Context) (backup.Past, error) {
