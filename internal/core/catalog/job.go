@@ -349,7 +349,7 @@ func (j *Job) status() func() *tampv1.JobStatus {
 	s := &tampv1.JobStatus{
 		Table: j.Table.spec.GetName(), State: tampv1.JobState_JOB_STATE_WAITING,
 		Job:    &tampv1.Job{Id: uint64(j.ID), Attempt: j.attempts, MayDropTombstones: j.mayDropTombstones, CutKeys: j.part.GetCutKeys(), Merge: uint64(j.merge.ID())},
-		Worker: j.worker, Build: j.build, Failures: j.setbacks(), LastFailure: j.Trouble.GetReason(),
+		Worker: j.worker, Build: j.build, Failures: j.Trouble.GetFailures(), LastFailure: j.Trouble.GetReason(),
 	}
 	if j.rewrite() != nil {
 		s.Job.Rewrite = &tampv1.Rewrite{} // Its values are not for every reader.

@@ -25,7 +25,7 @@ func (c *Catalog) Jobs(t *Table, filter *tampv1.ListJobsRequest, limit int) (sta
 	order := byJobID
 	if filter.GetFailing() {
 		order = func(a, b *Job) int {
-			return cmp.Or(cmp.Compare(gravity(b.Trouble.GetQuarantined(), b.setbacks()), gravity(a.Trouble.GetQuarantined(), a.setbacks())), byJobID(a, b))
+			return cmp.Or(cmp.Compare(gravity(b.Trouble.GetQuarantined(), b.Trouble.GetFailures()), gravity(a.Trouble.GetQuarantined(), a.Trouble.GetFailures())), byJobID(a, b))
 		}
 	}
 	chosen := firstJobs(withPrefix(jobs, filter.GetPrefix()), filter.GetBuild(), limit+1, order)

@@ -40,11 +40,9 @@ func (c *Catalog) Worst() (worst []*tampv1.Table) {
 	return worst
 }
 
-func (j *Job) setbacks() uint32 { return j.Trouble.GetFailures() + j.Trouble.GetOutages() }
-
 // countTroubled keeps the index of jobs that have gone wrong, so that status need not look at the sound ones.
 func (c *Catalog) countTroubled(j *Job, n int64) {
-	setbacks := j.setbacks()
+	setbacks := j.Trouble.GetFailures() + j.Trouble.GetOutages()
 	if n := j.Trouble.GetInterruptions(); n >= failingAfter {
 		setbacks += n
 	}

@@ -1716,7 +1716,7 @@ type JobStatus struct {
 	// Of the running or the last attempt.
 	Worker string `protobuf:"bytes,4,opt,name=worker,proto3" json:"worker,omitempty"`
 	Build  string `protobuf:"bytes,5,opt,name=build,proto3" json:"build,omitempty"`
-	// Attempts that failed or expired, with the latest in a row that met a fault of the store or of the worker.
+	// Attempts that failed or expired.
 	Failures      uint32 `protobuf:"varint,6,opt,name=failures,proto3" json:"failures,omitempty"`
 	LastFailure   string `protobuf:"bytes,7,opt,name=last_failure,json=lastFailure,proto3" json:"last_failure,omitempty"`
 	BadPath       string `protobuf:"bytes,8,opt,name=bad_path,json=badPath,proto3" json:"bad_path,omitempty"`

@@ -162,7 +162,7 @@ export function failing({ jobs, more }) {
     ["Table", (j) => tableLink(j.table)],
     ["Job", (j) => j.job.id, "number"],
     ["State", (j) => badge(jobTones[word(j.state)], word(j.state))],
-    ["Failures", (j) => j.failures, "number"],
+    ["Attempts", (j) => j.job.attempt, "number"],
     ["Worker", (j) => [name(j.worker), " ", dim(name(j.build))]],
     ["Reason", (j) => prose(h("bdi", {}, j.last_failure), j.bad_path !== "" && h("p", { class: "dim" }, j.bad_path)), "wide"],
   ], "None.")];
