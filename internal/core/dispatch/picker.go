@@ -303,7 +303,7 @@ func (p *picker) settle(quiet bool) []seenRun {
 			forced = false
 		}
 		r := p.see(run)
-		if toTidy == nil && !r.held && !r.barred && fragmented(t.Table, &r) && p.hasParts([]seenRun{r}) {
+		if toTidy == nil && !r.held && !r.barred && fragmented(t.Table, &r) && !p.awaitsDeletion(run) && p.hasParts([]seenRun{r}) {
 			toTidy = []seenRun{r}
 		}
 		switch {
@@ -324,6 +324,12 @@ func (p *picker) settle(quiet bool) []seenRun {
 		return runs
 	}
 	return toTidy
+}
+
+// awaitsDeletion reports whether a run is under a deletion's fence. Tidying it would join the pieces that the deletion has
+// cut around its keys, into a file that it must cut again.
+func (p *picker) awaitsDeletion(run *catalog.Run) bool {
+	return p.table.Fenced(catalog.Span{Cell: run.Cell, First: run.Position, Last: math.MaxInt64})
 }
 
 // settleAboveJobs returns a quiet cell's newest runs, if trimming would leave out the output of the jobs that run under them.

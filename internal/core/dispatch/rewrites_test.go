@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -198,4 +199,18 @@ func TestARewriteCarriesNoDeletionWhoseRunsItLacks(t *testing.T) {
 	}
 	e.finish(job)
 	e.mustFinishDeletionsIn(2)
+}
+
+// The newer run's one file spans the deleted key, and none of the pieces that it is cut into does.
+func TestADeletionEndsThoughItsCutsLeaveSmallFiles(t *testing.T) {
+	e := deletingEngine(smallEngine(t))
+	e.put(keysFrom(0, 8*fullRows, 2), false)
+	e.put(keysFrom(0, 4, 4*fullRows), false)
+	files := e.table().Info().GetFiles()
+	e.deleteKeys(2*fileRows-1, 2*fileRows-1)
+	e.SetTime(e.now + time.Hour)
+	e.mustFinishDeletionsIn(4)
+	if left := e.table().Info().GetFiles(); left != files {
+		t.Errorf("%d files have become %d", files, left)
+	}
 }
