@@ -64,7 +64,10 @@ The bug that disowns backups passed all 100 fixed seeds of `TestDisasters` under
 
 ## Fresh seeds
 
-The narrowed checks found no bug of the product in 1,500 fresh seeds of `TestDisasters`.
+No narrowed check found a bug of the product in 3,000 fresh seeds of `TestDisasters`, 400 of `TestDeletions`, 300 of `TestSeeds`, and 200 each of three narrow runs. Two of those seeds failed for other reasons:
+
+- In one, [a deletion never ended](bugs/tidying-undid-a-deletions-cuts.md).
+- In the other, the simulated operator gave up ingests that only waited for earlier ones, and never saw that a drop was their obstacle. It now undoes that drop, as it does for those that say so.
 
 ## Not tried
 

@@ -70,7 +70,8 @@ func (w *world) salvage(giveUp bool) *task {
 	})
 }
 
-var stopsAtDrop = regexp.MustCompile(`drop.*--undo-deletions`)
+// Ingests that wait for earlier ones show their own obstacle only in the call that gives them up.
+var stopsAtDrop = regexp.MustCompile(`drop.*--undo-deletions|wait for the table's earlier ones`)
 
 func (w *world) noteDrop(cmd *wire.Command) {
 	if alter := cmd.GetAlterTable(); alter.GetDrop() != nil || alter.GetRetention() != nil || cmd.GetDropTable() != nil {
