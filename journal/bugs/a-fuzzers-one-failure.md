@@ -2,8 +2,8 @@
 
 **Found by** a model, whose script compared generated tables with a model of their rows. Neither the seed nor the output was kept.
 
-**Repeated** on 392 fresh seeds, 266 of them with files from polars and DuckDB among the writes. None gave another answer than the model's. Sixteen timed out waiting for a merge,
-each at the documented refusal to put [a null beside large nested integers](../../format/parquet/README.md#large-integers-in-nested-columns). That happens in one seed of 25, so it is the likeliest cause.
+**Repeated** on 506 fresh seeds, 380 of them with files from polars and DuckDB among the writes. None gave another answer than the model's. Seventeen timed out waiting for a merge,
+each at the documented refusal to put [a null beside large nested integers](../../format/parquet/README.md#large-integers-in-nested-columns). That happens in one seed of 30, so it is the likeliest cause.
 The script prints a line for each difference that it finds, so a failure with no message was probably no wrong answer.
 
 **Test.** None shows it. `test_a_table_is_its_list_of_rows` makes the same kind of comparison.

@@ -148,6 +148,8 @@ class History:
         self.pick, self.has_windows = self.drawer.pick, seed % 2 == 0
         self.model: dict[int, Row] = {}
         self.written: list[pa.Table] = []
+        # The first write decides how times are stored. Python reads INT96 in microseconds.
+        self.has_int96 = False
         rule = "--newest-wins" if self.newest_wins else "--append-only"
         self.sort_by = ["id"] if seed % 4 == 1 else ["key", "id"]
         order = "--format-options=" + json.dumps({"sort_by": self.sort_by})
@@ -182,6 +184,7 @@ class History:
         try:
             if self.pick.random() < 0.3 and not self.has_windows and not pa.types.is_timestamp(rows["key"].type):
                 pq.write_table(rows, self.path, use_deprecated_int96_timestamps=True)
+                self.has_int96 = len(self.written) == 1
             else:
                 write_with_pyarrow(rows, self.path, self.pick)
         except pa.ArrowException:  # It cannot write a few nested types.
@@ -255,7 +258,7 @@ class History:
         if flags := as_flags(chosen):
             scanned = rows_of_scan(self.run("scan", self.table, *flags), snapshot.schema)
             assert_same(by_id(scanned), want, f"tamp scan of {chosen}")
-        if is_int96(snapshot):
+        if self.has_int96:
             want = {id: row | {"fine": row["fine"].floor("us")} for id, row in want.items()}
         for reader, rows in found.items():
             assert_same(by_id(rows), want, f"{reader} of {chosen}")
@@ -314,14 +317,9 @@ class History:
 
     def write_back(self) -> None:
         with self.client.snapshot(self.table) as snapshot:
-            would_cut = is_int96(snapshot) and any(row["small"] for row in self.model.values())
+            would_cut = self.has_int96 and any(row["small"] for row in self.model.values())
             with pytest.raises(tamp.BadDataError, match="INT96") if would_cut else contextlib.nullcontext():
                 self.client.replace(snapshot, snapshot.dataset().to_table())
-
-
-def is_int96(snapshot: tamp.Snapshot) -> bool:
-    """Python reads such times in microseconds."""
-    return bool(snapshot.schema.field("fine").type.unit == "us")
 
 
 def is_shown_otherwise(kind: pa.DataType) -> bool:
