@@ -29,4 +29,4 @@ The next recovery refuses, and says how to go on. Finishing a restore unasked wa
 - Tagging every shard's head was not enough to undo a restore. Backups of epochs use up tags in order, so one shard's spare tag from a cold start shifted its parts. All shards are now brought to one count.
 - Asking for consent to any damaged object above the head broke the rule that a stray stops nothing. It must directly follow a listed claim or link.
 
-`TestARecoveryThatMeetsAFaultAtAnyRequestLosesNothing` fails, spoils or cuts off the requests of six procedures, and follows the refusals' advice. It tries every 29th, or all with `-fault-every 1`. Before this change, 14 of its 18 parts failed.
+`TestARecoveryThatMeetsAFaultAtAnyRequestLosesNothing` fails, spoils, denies or cuts off the requests of ten procedures. It then repeats, restarts, restores or undoes, as the refusals advise. It tries a sample, or all with `-fault-every 1`. Before this change, 14 of its first 18 parts failed.

@@ -58,3 +58,14 @@ func TestATakeoverThatAdoptsTheHeadOfACopyMarksTheOldStoreAsLeft(t *testing.T) {
 		}
 	})
 }
+
+func TestAStoreThatIsSlowToListIsNotTakenForGone(t *testing.T) {
+	t.Parallel()
+	inEstate(t, func(e *estate) {
+		e.copyBucket()
+		answersAt := time.Now().Add(6 * time.Second)
+		e.old.Before(func(onebox.Request) error { time.Sleep(time.Until(answersAt)); return nil })
+		_, err := e.Operator().Move(e.T.Context(), &tampv1.ConfigureRequest{Settings: inOtherStore()})
+		must(e.T, err)
+	})
+}

@@ -178,7 +178,8 @@ func (m *move) vetLeaving(ctx context.Context, v *view) error {
 	brief, cancel := context.WithTimeout(ctx, oldStorePatience)
 	defer cancel()
 	_, err := m.from.OfShard(v.shard).Head(brief)
-	if err == nil {
+	// That only refuses early. A busy store may be slow to list every shard's chain at once, and still take links.
+	if err == nil || brief.Err() != nil {
 		err = chores.Settle(ctx, m.Cluster, v.shard)
 	}
 	if err == nil || ctx.Err() != nil {

@@ -1,14 +1,18 @@
 package chaos
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/backup"
+	"github.com/quarrystone/tamp/internal/chores/shipper"
 	"github.com/quarrystone/tamp/internal/dev/local"
 	"github.com/quarrystone/tamp/internal/proof/check"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -118,10 +122,16 @@ func (r *run) scanRestored(ctx context.Context, restored *local.Cluster) error {
 }
 
 // deleteBackup deletes every backup, and makes a new one. That holds only live files.
-// It first makes one, with which go the uploads that were spared after an outage.
+// After a silence it first makes one, with which the spared uploads go.
 func (r *run) deleteBackup(ctx context.Context) error {
-	if err := r.awaitNewBackup(ctx); err != nil {
-		return err
+	hadSilence := func(node *local.Process) bool {
+		log, _ := os.ReadFile(node.LogPath) // One that never started has none.
+		return bytes.Contains(log, []byte(shipper.SilenceMessage))
+	}
+	if !r.external() && slices.ContainsFunc(r.cluster.Processes(), hadSilence) {
+		if err := r.awaitNewBackup(ctx); err != nil {
+			return err
+		}
 	}
 	held, err := r.operator.HeldBackups(ctx)
 	for _, b := range held.GetBackups() {

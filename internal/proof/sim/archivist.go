@@ -32,7 +32,7 @@ func (a *archivist) rest() {
 			a.making = a.operate("a backup", a.create)
 		}
 		// After a fork a shard may have another register's tags, which end with the next backup. Uploads that a silence has spared go with it.
-		if silences := a.silences; (a.forked && !a.madeLast || silences > a.covered) && a.weather.tidying && !a.making.underWay() {
+		if silences := a.silences; (a.forked && !a.madeLast || a.wasSilent && silences > a.covered) && a.weather.tidying && !a.making.underWay() {
 			a.making = a.operate("a last backup", func(ctx context.Context, by agent) error {
 				err := a.create(ctx, by)
 				if a.madeLast = err == nil; a.madeLast {

@@ -49,8 +49,9 @@ type ledger struct {
 	wentFurtherBack map[*tampv1.CheckRestoreRequest]bool
 	// uploadsGivenUp says that an operator has asked to remove the uploads of earlier epochs.
 	uploadsGivenUp bool
-	// silences counts the times that a replica has heard of one.
-	silences int
+	// wasSilent says that two links of shard 0 were a silence apart, and silences counts the times that a replica has heard of one.
+	wasSilent bool
+	silences  int
 
 	// tagStates holds those that have been loaded. completed holds the backups that any history has completed, but for those
 	// of epochs, and letGo those whose deletion has been asked for.
