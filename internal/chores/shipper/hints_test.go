@@ -49,15 +49,20 @@ func TestAFailoverDoesNotBeginTheWatchAgain(t *testing.T) {
 	})
 }
 
+// commitAfterAColdStart has each request to the store take some time.
+func commitAfterAColdStart(c onebox.Table, latency time.Duration) (_ onebox.Table, files []string) {
+	c = c.Create("events")
+	time.Sleep(aWhile)
+	c.Stop()
+	c.Store.Before(func(onebox.Request) error { time.Sleep(latency); return nil })
+	c = c.Image().Start(c.T).Table(c.Name)
+	c.Try(c.T.Context(), c.Shard, c.BeginIngest()) // It returns after the first look.
+	return c, c.Ingest(1)
+}
+
 func TestAfterAColdStartADistantStoreHasACommitInTime(t *testing.T) {
 	inCluster(t, onebox.Options{Shards: 3}, func(c onebox.Table) {
-		c = c.Create("events")
-		time.Sleep(aWhile)
-		c.Stop()
-		c.Store.Before(func(onebox.Request) error { time.Sleep(250 * time.Millisecond); return nil })
-		c = c.Image().Start(c.T).Table(c.Name)
-		c.Try(c.T.Context(), c.Shard, c.BeginIngest()) // It returns after the first look.
-		files := c.Ingest(1)
+		c, files := commitAfterAColdStart(c, 250*time.Millisecond)
 		time.Sleep(8 * time.Second)
 		c.Stop()
 		c.Store.Before(nil)

@@ -53,3 +53,16 @@ func TestKnownBugAnOrphanFromBeforeARollbackWaitsForAnOperator(t *testing.T) {
 		known.Bug(c.T, wrong)
 	})
 }
+
+func TestKnownBugAfterAColdStartAVerySlowStoreHasACommitLate(t *testing.T) {
+	inCluster(t, onebox.Options{Shards: 3}, func(c onebox.Table) {
+		c, _ = commitAfterAColdStart(c, 1500*time.Millisecond)
+		settled := chainOf(c).GetSettledLink()
+		time.Sleep(12 * time.Second)
+		var wrong error
+		if chainOf(c).GetSettledLink() == settled {
+			wrong = errors.New("no link has followed the commit")
+		}
+		known.Bug(c.T, wrong)
+	})
+}

@@ -1,11 +1,15 @@
 package takeover_test
 
 import (
+	"errors"
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -52,5 +56,25 @@ func TestAShardThatHasCaughtUpPassesForIdleAgain(t *testing.T) {
 		e.loseDisks(onebox.Endpoint, e.at(then))
 		must(e.T, e.takeOver(&tampv1.TakeoverRequest{}))
 		e.wantTables(saved)
+	})
+}
+
+// The shard has had no time to tell shard 0.
+func TestKnownBugATimeJustBeforeTheLossLacksACommitThatNoLinkTellsOf(t *testing.T) {
+	t.Parallel()
+	inEstate(t, func(e *estate) {
+		saved := e.tables()
+		time.Sleep(aMoment)
+		e.old.Before(e.noLinksOf(1))
+		e.tableIn(1).Ingest(1)
+		then := time.Now().Add(time.Millisecond)
+		time.Sleep(10 * time.Millisecond)
+		must(e.T, chores.Settle(e.T.Context(), e, 0))
+		e.cutPower()
+		var wrong error
+		if e.restore(e.at(then)) == nil && maps.Equal(e.tables(), saved) {
+			wrong = errors.New("an earlier state passes for that time's")
+		}
+		known.Bug(e.T, wrong)
 	})
 }
