@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/chores"
@@ -362,13 +364,9 @@ func TestAnOrphanIsJudgedByAFreshLookAtTheChain(t *testing.T) {
 		c.WantFiles(deleted, swept.Path)
 
 		// A rival claims once the release is settled and the sweep has found the orphan.
-		orphan, claimed := c.Upload(c.Do(c.BeginIngest()), 1), make(chan struct{})
-		c.Do(orphan.Release)
-		if err := chores.Settle(c.T.Context(), c, c.Shard); err != nil {
-			c.T.Fatal(err)
-		}
+		orphan, claimed := unlistedOrphan(c), make(chan struct{})
 		c.Store.After(func(r onebox.Request) error {
-			if r.Verb == "LIST" && strings.HasPrefix(orphan.Path, r.Path) {
+			if r.Verb == "LIST" && strings.HasPrefix(orphan, r.Path) {
 				c.Store.After(nil)
 				c.Store.Edit(func(d onebox.Disk) { d[folderOf(c).Prefix()+string(chain.Claim(9000, 1))] = nil })
 				c.Store.Before(noWrites)
@@ -378,8 +376,30 @@ func TestAnOrphanIsJudgedByAFreshLookAtTheChain(t *testing.T) {
 		})
 		<-claimed
 		time.Sleep(aWhile)
-		c.WantFiles(kept, orphan.Path)
+		c.WantFiles(kept, orphan)
 	})
+}
+
+// unlistedOrphan returns the path of an upload whose release is settled, and that no sweep has found yet.
+func unlistedOrphan(c onebox.Table) string {
+	for {
+		var listed atomic.Bool
+		c.Store.After(func(r onebox.Request) error {
+			if r.Verb == "LIST" && !strings.Contains(r.Path, "/chain/") {
+				listed.Store(true)
+			}
+			return nil
+		})
+		orphan := c.Upload(c.Do(c.BeginIngest()), 1)
+		c.Do(orphan.Release)
+		if err := chores.Settle(c.T.Context(), c, c.Shard); err != nil {
+			c.T.Fatal(err)
+		}
+		if synctest.Wait(); !listed.Load() {
+			return orphan.Path
+		}
+		time.Sleep(aWhile)
+	}
 }
 
 func TestAnImageFromTheMiddleOfATakeoverDoesNotTakeItsRunningOriginalsStore(t *testing.T) {
