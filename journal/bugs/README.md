@@ -566,3 +566,42 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 - [Members waited for good on a replica that differed](waiting-on-a-replica-that-differs.md)
 - [Wide files' footers pass a worker's memory](wide-footers-pass-a-workers-memory.md)
 - [A zoned INT96 column refused times in its own zone](zoned-int96-refused-its-own-zone.md)
+- [A listing that had begun stayed with a hung disk](a-begun-listing-stayed-with-a-hung-disk.md)
+- [A busy store could not be left](a-busy-store-could-not-be-left.md)
+- [A Go client kept its tokens across a power cut](a-client-kept-its-tokens-across-a-power-cut.md)
+- [A copy under another root passed its check](a-copy-under-another-root-passed-its-check.md)
+- [A dead node hid what a live one had said](a-dead-node-hid-what-a-live-one-said.md)
+- [A fresh export that only lent its files was not heard](a-fresh-export-lent-files-unheard.md)
+- [A full or damaged disk ended the process](a-full-or-damaged-disk-ended-the-process.md)
+- [A fuzzer of Parquet tables failed once, with no message (not traced)](a-fuzzers-one-failure.md)
+- [A job's repeated result waited for an ingest's link](a-jobs-repeat-waited-for-an-ingests-link.md)
+- [A long outage of the store left no way to rebuild](a-long-outage-left-no-way-to-rebuild.md)
+- [A look chased its own links](a-look-chased-its-own-links.md)
+- [A plain value passed for a Parquet key](a-plain-value-passed-for-a-parquet-key.md)
+- [A posted listing ignored its body's table](a-posted-listing-ignored-its-bodys-table.md)
+- [A proxy's gRPC status ended calls and workers](a-proxys-grpc-status-ended-calls.md)
+- [A recovery went ahead beside a cluster that was cut off from its store](a-recovery-beside-a-cluster-that-was-cut-off.md)
+- [A members' key that was replaced kept its connections](a-replaced-members-key-kept-its-connections.md)
+- [A seed of the simulator did not replay](a-seed-did-not-replay.md)
+- [A sweep outran a test's rival](a-sweep-outran-a-tests-rival.md)
+- [A test of exports held the wrong link](a-test-held-the-wrong-link.md)
+- [A test of shares counted jobs, where Tamp shares time](a-test-of-shares-counted-jobs.md)
+- [A table's view replaced one whose name differed in case](a-view-replaced-one-of-another-case.md)
+- [An interrupted override could not be repeated](an-interrupted-override-could-not-be-repeated.md)
+- [Commits reached a working store late](commits-that-reached-the-store-late.md)
+- [Ending one export of a backup ended another](ending-one-export-ended-another.md)
+- [A planned scan failed after a recovery](iceberg-plan-failed-after-a-recovery.md)
+- [An engine's refused append kept its new column](iceberg-refused-append-kept-its-column.md)
+- [The late repeat of a new column was told that it had failed](iceberg-repeat-of-a-new-column-was-refused.md)
+- [Parquet files that were joined end to end lost rows](joined-parquet-files-lost-rows.md)
+- [Longer windows made folded rows pass for new ones](longer-windows-made-folded-rows-young.md)
+- [Memory that no limit counted](memory-that-no-limit-counted.md)
+- [A negative number passed for the replay of an unsigned one (partly open)](minus-one-passed-for-an-unsigned-number.md)
+- [A series of partitions was paired with a sorted frame's rows by place](partitions-were-paired-by-place.md)
+- [pyiceberg's `!=` passes files that lack the column (open)](pyicebergs-not-equal-passes-missing-columns.md)
+- [A repair overwrote a sound file, and a restore passed a damaged one](repairs-and-restores-trusted-a-checksum.md)
+- [Retries filled a leader that awaited its first look](retries-filled-a-leader-before-its-first-look.md)
+- [A takeover in another store forgot the uploads of a salvage](takeovers-forgot-the-uploads-of-a-salvage.md)
+- [The dashboard showed failures as progress, and dead workers as busy](the-dashboard-misled.md)
+- [Tidying undid a deletion's cuts, so it never ended (fixed)](tidying-undid-a-deletions-cuts.md)
+- [Three commands forgot what another cluster may have done](what-another-cluster-did-to-a-table.md)
