@@ -64,10 +64,11 @@ The bug that disowns backups passed all 100 fixed seeds of `TestDisasters` under
 
 ## Fresh seeds
 
-No narrowed check found a bug of the product in 3,000 fresh seeds of `TestDisasters`, 400 of `TestDeletions`, 300 of `TestSeeds`, and 200 each of three narrow runs. Two of those seeds failed for other reasons:
+The new checks ran on 4,000 fresh seeds of `TestDisasters`, 700 of `TestDeletions`, 300 of `TestSeeds`, and 200 each of three narrow runs. Three seeds failed. By reading, the old checks would have failed them too.
 
 - In one, [a deletion never ended](bugs/tidying-undid-a-deletions-cuts.md).
-- In the other, the simulated operator gave up ingests that only waited for earlier ones, and never saw that a drop was their obstacle. It now undoes that drop, as it does for those that say so.
+- In another, the simulated operator gave up ingests that only waited for earlier ones, and never saw that a drop was their obstacle. It was first made to undo that drop. That was wrong, and was taken back: the product now gives up no ingest whose option the operator has not seen.
+- In the third, two histories had given one id to different tables, and one had dropped and forgotten its own. A salvage then said that the other table had been dropped, and advised repeating that. It is seed 56003896 of `TestDisasters` at 3f21d92e.
 
 ## Not tried
 

@@ -70,8 +70,7 @@ func (w *world) salvage(giveUp bool) *task {
 	})
 }
 
-// Ingests that wait for earlier ones show their own obstacle only in the call that gives them up.
-var stopsAtDrop = regexp.MustCompile(`drop.*--undo-deletions|wait for the table's earlier ones`)
+var stopsAtDrop = regexp.MustCompile(`drop.*--undo-deletions`)
 
 func (w *world) noteDrop(cmd *wire.Command) {
 	if alter := cmd.GetAlterTable(); alter.GetDrop() != nil || alter.GetRetention() != nil || cmd.GetDropTable() != nil {
