@@ -180,8 +180,8 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Local cluster ports](local-cluster-ports.md) | How does a killed test node get its port back? |
 | [How long the checks take](ci-time.md) | How do all checks run at once, and keep their time bounds? |
 | [A chained PostgreSQL peer](chained-postgres-peer.md) | What does PostgreSQL gain from Tamp's protocol? |
-- [Checks judged again](checks-judged-again.md)
-- [Stalls, tried again](stalls-tried-again.md)
+| [Checks judged again](checks-judged-again.md) | Which excuses of the checks still hold? |
+| [Stalls, tried again](stalls-tried-again.md) | Which stalls have a fix? |
 
 ## Bugs
 
