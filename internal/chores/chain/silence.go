@@ -91,7 +91,8 @@ func (s *search) checkGap(ctx context.Context, link *wire.LinkHeader, timeMs int
 	if err == nil && restored {
 		err = s.checkTime(ctx, link.GetShards(), timeMs)
 	}
-	if err == nil && restored {
+	// The very end of a history stands for its heads.
+	if err == nil && restored && !errors.Is(s.checkTime(ctx, link.GetShards(), timeMs+1), ErrOutOfReach) {
 		err = s.checkIdle(ctx, previous, timeMs)
 	}
 	if err == nil && !restored || errors.Is(err, ErrOutOfReach) {

@@ -78,3 +78,23 @@ func TestKnownBugATimeJustBeforeTheLossLacksACommitThatNoLinkTellsOf(t *testing.
 		known.Bug(e.T, wrong)
 	})
 }
+
+func TestHalfARestoreIsUndoneThoughAShardHadMoreToSave(t *testing.T) {
+	t.Parallel()
+	inEstate(t, func(e *estate) {
+		earlier := e.backUp()
+		e.write()
+		saved := e.tables()
+		e.old.Before(e.noLinksOf(1))
+		e.tableIn(1).Ingest(1)
+		time.Sleep(aMoment)
+		e.cutPower()
+		e.old.Before(e.noLinksOf(0))
+		_ = e.restore(earlier.String()) // It never ends.
+		e.cutPower()
+		if !e.recoverAsAdvised(onebox.Endpoint, true) {
+			e.T.Error("the restore was not left half done")
+		}
+		e.wantTables(saved)
+	})
+}

@@ -206,7 +206,8 @@ func (p *plan) refuseLateTime() error {
 	}
 	first, endMs, why := p.summaries[catalog.ClusterShard], lastMs, ""
 	for _, s := range p.known() {
-		if first == nil || p.req.GetGiveUpCommits() {
+		// To undo half a restore is to ask for the heads that it went back from.
+		if first == nil || p.req.GetGiveUpCommits() || p.point.atMs == unfinished(p.rewinds()).GetFromMs() {
 			break
 		}
 		if wholeMs := chain.WholeUntil(s.head.Header, first.head.Header, first.chain, lastMs); wholeMs < endMs {
