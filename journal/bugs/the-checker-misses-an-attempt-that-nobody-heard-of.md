@@ -7,6 +7,6 @@
 **Cause.** The fault is the checker's. A part of an earlier merge of those runs failed for the fourth time at 5.9 s. A print in the catalog showed that the merge held them until 10.3 s, when the part was quarantined.
 That fits a fifth attempt, granted after its 2 s of backoff to a worker that had just been killed, and its lease of 2.4 s. No client heard of it, so the history has the merge end with the fourth.
 
-**Fix.** The simulator tells the checker of each grant that a leader sends. If no client heard of a job's last one, its runs count as held for that lease. Histories of real processes lack this, and are judged as before.
+**Fix.** The simulator tells the checker of each grant that a leader sends. If no client heard of a job's last one, and a fault explains that, its runs count as held for that lease. Histories of real processes lack this, and are judged as before.
 
 **Test.** `TestAnAttemptThatNobodyHeardOfExcusesAStartOnlyForItsLease`.

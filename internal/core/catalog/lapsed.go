@@ -86,6 +86,9 @@ func (c *Catalog) doubtedTokens() doubtedTokens {
 	return doubtedTokens{l.Bounds, max(l.FreedBelow, c.firstCounter()), l.Silences[len(l.Silences)-1].Below}
 }
 
+// SparesLapsed reports whether a silence keeps any token's uploads from the sweep.
+func (c *Catalog) SparesLapsed() bool { return c.doubtedTokens().any() }
+
 func (d doubtedTokens) has(counter uint64) bool {
 	return d.first <= counter && counter < d.below && openTokens{unspent: d.lapsed}.has(counter)
 }

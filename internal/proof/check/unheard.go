@@ -31,8 +31,9 @@ func (c *Checker) NoteGrant(at time.Duration, table uint64, granted *tampv1.Leas
 	}
 }
 
-// unheardEndOf returns the last grant of an attempt's job, if no client heard of it.
+// unheardEndOf returns the last grant of an attempt's job, if no client heard of it, and a fault explains that.
 func (c *Checker) unheardEndOf(l *lease) (last grant, found bool) {
 	last, found = c.lastGrants[jobKey{l.token.incarnation, l.table.id, l.job}]
-	return last, found && c.leases[last.token] == nil
+	return last, found && c.leases[last.token] == nil &&
+		c.during(l, last.at-silence, last.at+last.duration, Effect_EFFECT_CLIENT, Effect_EFFECT_FAILOVER, Effect_EFFECT_OUTAGE)
 }

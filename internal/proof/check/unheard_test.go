@@ -12,15 +12,19 @@ import (
 
 func TestAnAttemptThatNobodyHeardOfExcusesAStartOnlyForItsLease(t *testing.T) {
 	for _, test := range []struct {
-		granted, late bool
-		after         time.Duration
-	}{{true, false, 900 * time.Millisecond}, {true, true, 1100 * time.Millisecond}, {false, true, 0}} {
+		granted, killed, late bool
+		after                 time.Duration
+	}{{true, true, false, 900 * time.Millisecond}, {true, true, true, 1100 * time.Millisecond}, {false, true, true, 0}, {true, false, true, 0}} {
 		c := New()
 		s := newScript(c.Add)
 		s.spec.Policy.FanIn = 3
 		runs := []*tampv1.Run{s.ingest(), s.ingest(), s.ingest()}
+		s.client = "doomed"
 		heard := s.poll(runs[0])
 		s.answer(&tampv1.Call{Request: &tampv1.Call_Release{Release: &tampv1.ReleaseRequest{Token: heard.GetToken(), Cause: failed}}}, late)
+		if s.client = ""; test.killed {
+			s.fault(&Fault{Effect: Effect_EFFECT_CLIENT, Target: "doomed"})
+		}
 		if unheard := proto.CloneOf(heard); test.granted {
 			s.counter++
 			unheard.Token.Counter = s.counter

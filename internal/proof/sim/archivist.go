@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"slices"
 
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/core/catalog"
@@ -32,7 +33,7 @@ func (a *archivist) rest() {
 			a.making = a.operate("a backup", a.create)
 		}
 		// After a fork a shard may have another register's tags, which end with the next backup. Uploads that a silence has spared go with it.
-		if silences := a.silences; (a.forked && !a.madeLast || a.wasSilent && silences > a.covered) && a.weather.tidying && !a.making.underWay() {
+		if silences := a.silences; (a.forked && !a.madeLast || a.mustEndASilence()) && a.weather.tidying && !a.making.underWay() {
 			a.making = a.operate("a last backup", func(ctx context.Context, by agent) error {
 				err := a.create(ctx, by)
 				if a.madeLast = err == nil; a.madeLast {
@@ -58,6 +59,14 @@ func (a *archivist) rest() {
 			}
 		}
 	})
+}
+
+// mustEndASilence asks for a further backup only while something is spared, since on slow disks every link may follow a silence.
+func (a *archivist) mustEndASilence() bool {
+	return a.wasSilent && a.silences > a.covered && (!a.madeLast || slices.ContainsFunc(a.groups, func(g *group) bool {
+		h := a.leaderOf(g)
+		return h != nil && h.shard.Catalog().SparesLapsed()
+	}))
 }
 
 // create has the checker judge the backup's tables as answers to its call, so each must be a version from that time.
