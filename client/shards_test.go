@@ -288,8 +288,11 @@ func TestAnyNodeGivesAnyShardsJobsAndShardsShareWorkers(t *testing.T) {
 			worker, shares := s.dial(s.Admin, client.Config{}), make([]int, nodes)
 			spent, each := make([]time.Duration, nodes), make([]time.Duration, rounds*nodes)
 			for i := range each {
-				began := time.Now()
-				shard := s.doJob(worker, func() { time.Sleep(60 * time.Millisecond) })
+				var began time.Time
+				shard := s.doJob(worker, func() {
+					began = time.Now()
+					time.Sleep(60 * time.Millisecond)
+				})
 				each[i] = time.Since(began)
 				shares[shard], spent[shard] = shares[shard]+1, spent[shard]+each[i]
 			}

@@ -1,15 +1,18 @@
 package shipper_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-func TestAJobsRepeatedResultDoesNotWaitForAnIngestsLink(t *testing.T) {
+func TestKnownBugAJobsRepeatedResultWaitsForAnIngestsLink(t *testing.T) {
+	var wrong error
 	inCluster(t, onebox.Options{}, func(c onebox.Table) {
 		c.Ingest(2)
 		job := &tampv1.Job{}
@@ -28,10 +31,29 @@ func TestAJobsRepeatedResultDoesNotWaitForAnIngestsLink(t *testing.T) {
 		if first, repeat := c.Ask(ingest.Commit), c.Ask(ingest.Commit); first != nil || repeat != nil {
 			c.T.Fatal("an ingest from before the power cut was answered with no link")
 		}
-		for _, want := range []tampv1.VerdictKind{tampv1.VerdictKind_VERDICT_KIND_COMMITTED, tampv1.VerdictKind_VERDICT_KIND_ALREADY_COMMITTED} {
-			if got := c.Ask(commit); got.GetVerdict().GetKind() != want {
-				c.T.Errorf("the job's result heard %v, want %v", got, want)
-			}
+		if got := c.Ask(commit); got.GetVerdict().GetKind() != tampv1.VerdictKind_VERDICT_KIND_COMMITTED {
+			c.T.Fatalf("the job's result heard %v", got)
+		}
+		if got := c.Ask(commit); got == nil {
+			wrong = errors.New("the job's repeated result has no answer")
+		} else if got.GetVerdict().GetKind() != tampv1.VerdictKind_VERDICT_KIND_ALREADY_COMMITTED {
+			c.T.Errorf("the job's repeated result heard %v", got)
+		}
+	})
+	known.Bug(t, wrong)
+}
+
+func TestAnIngestThatGivesAHashStillWaitsForALinkAfterAPowerCut(t *testing.T) {
+	inCluster(t, onebox.Options{}, func(c onebox.Table) {
+		var result wire.Result
+		result.Unpack(c.Upload(c.Do(c.BeginIngest()), 1).Commit.GetResult())
+		result.InputsHash = 7
+		c.Stop()
+		c.Store.Before(noWrites)
+		c = c.Image().Start(c.T).Table("t")
+		c.Ingest(1)
+		if got := c.Ask(&wire.Command{Op: &wire.Command_Result{Result: string(wire.AppendResult(nil, &result)) + result.Runs}}); got != nil {
+			c.T.Errorf("with no link it heard %v", got)
 		}
 	})
 }

@@ -29,15 +29,12 @@ type withheld struct {
 // withhold reports whether a reply must wait, and if so takes it over.
 func (l *leader) withhold(r *request, reply wire.Reply) bool {
 	link := l.catalog.AwaitedLink(r.Request, reply)
-	if r.attempt || l.catalog.Chain().IsSettled(link) || namesInputs(r.Result) { // A job's rows are in its inputs too.
+	if r.attempt || l.catalog.Chain().IsSettled(link) { // A job's rows are in its inputs too.
 		return false
 	}
 	l.withheld = l.hold(l.withheld, withheld{request: *r, reply: reply, link: link, tenure: l.catalog.Chain().GetTenure(), since: l.now})
 	return true
 }
-
-// namesInputs tells a job's result once its lease has closed, when the catalog no longer does.
-func namesInputs(packed string) bool { return unpacked(packed).InputsHash != 0 }
 
 // hold adds to a list, unless that is full.
 func (*leader) hold(list []withheld, w withheld) []withheld {
