@@ -4,49 +4,61 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"slices"
 
 	"github.com/quarrystone/tamp/format/parquet/internal/column"
 )
 
-// A file's indexes and footer end within this many bytes of its last page.
-const maxIndexAndFooterBytes = 16 << 20
+// A writer leaves fewer bytes than this between what a footer describes and the footer.
+const maxUndescribedBytes = 16 << 20
 
-const maxFootersTried = 16
+// A file opens with the magic word and its first page's type. This much tells a page from a footer.
+const openingBytes = int64(len(magic) + 3)
 
-// checkNotJoined refuses files that were joined end to end. If they have one layout, the last one's footer fits the first one's pages,
+// checkNotJoined refuses files that were joined end to end. If they start with one layout, the last one's footer fits the first one's pages,
 // and the other rows would be lost with no error.
+//
+// They are joined if, after all that the footer describes, a file ends and another opens that has room for it all again.
 func (in *input) checkNotJoined() error {
-	var end int64
-	for _, group := range in.groups {
-		for i := range group.Columns {
-			extent := column.ExtentOf(&group.Columns[i].MetaData)
-			end = max(end, extent.Offset+extent.Length)
-		}
-	}
-	if in.size < 2*end {
+	described := in.describedBytes()
+	if described > in.size/2 {
 		return nil
 	}
-	rest := make([]byte, min(in.size-end, maxIndexAndFooterBytes))
-	if err := column.ReadAt(in.data, rest, end); err != nil {
+	var trailer [trailerBytes]byte
+	if err := column.ReadAt(in.data, trailer[:], in.size-int64(trailerBytes)); err != nil {
 		return err
 	}
-	// A column's bounds may have these bytes too, or a whole small file.
-	at := end
-	pieces := bytes.SplitAfterN(rest, []byte(magic), maxFootersTried+1)
-	for _, piece := range pieces[:len(pieces)-1] {
-		if at += int64(len(piece)); at < in.size && in.hasTwinEndingAt(at, piece) {
+	lastStart := in.size - int64(trailerBytes) - int64(binary.LittleEndian.Uint32(trailer[:])) - described
+	if lastStart <= described {
+		return nil
+	}
+	from := max(described, lastStart-maxUndescribedBytes)
+	opening, spare := make([]byte, openingBytes), make([]byte, lastStart+openingBytes-from)
+	if err := column.ReadAt(in.data, opening, 0); err != nil {
+		return err
+	}
+	if err := column.ReadAt(in.data, spare, from); err != nil {
+		return err
+	}
+	start := max(bytes.LastIndex(spare, opening), 0)
+	if seam := bytes.LastIndex(spare[:start], []byte(magic)); seam >= 0 {
+		if _, err := readFooter(in.data, from+int64(seam+len(magic))); err == nil {
 			return errors.New("it is several Parquet files joined end to end; give each by itself")
 		}
 	}
 	return nil
 }
 
-// hasTwinEndingAt is given the bytes before an offset. It reports whether they end a footer with this file's rows and columns.
-func (in *input) hasTwinEndingAt(offset int64, before []byte) bool {
-	if len(before) < trailerBytes || binary.LittleEndian.Uint32(before[len(before)-trailerBytes:]) > maxIndexAndFooterBytes {
-		return false
+// describedBytes returns where the last page, index or filter that the footer names ends.
+func (in *input) describedBytes() (end int64) {
+	for _, group := range in.groups {
+		for i := range group.Columns {
+			chunk := &group.Columns[i]
+			pages := column.ExtentOf(&chunk.MetaData)
+			end = max(end, pages.Offset+pages.Length,
+				chunk.ColumnIndexOffset+int64(chunk.ColumnIndexLength),
+				chunk.OffsetIndexOffset+int64(chunk.OffsetIndexLength),
+				chunk.MetaData.BloomFilterOffset+int64(chunk.MetaData.BloomFilterLength))
+		}
 	}
-	other, err := openInput(in.data, offset, nil)
-	return err == nil && other.rows == in.rows && slices.EqualFunc(other.leaves, in.leaves, func(a, b *node) bool { return a.path == b.path })
+	return end
 }

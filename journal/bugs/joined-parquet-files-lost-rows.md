@@ -6,8 +6,11 @@
 
 **Cause.** The files had one layout, so the last one's footer described the first one's pages.
 
-**Fix.** A new file is refused if another footer of the same rows and columns follows its last page. The first fix sought only two magic words in a row, and a model passed it with a newline between the files.
+**Fix.** Only the bytes that the footer does not account for are searched: those between its last page or index and itself.
+A new file is refused if a file ends there and another begins, with room for all that the footer describes. The search runs back from the last such place, so the earlier files' sizes do not matter.
 
-**Cost.** One more read of the end of a file that is mostly footer.
+**Failed attempts.** The first fix sought two magic words in a row, and a model passed it with a newline between the files. The second sought a footer of the same rows and columns, and a model passed it with a shorter last file.
 
-**Test.** `test_a_put_refuses_files_that_are_joined_end_to_end`.
+**Cost.** One more small read of a file that is mostly footer, and up to 16 MiB and a footer of one that is mostly unaccounted for.
+
+**Tests.** `test_a_put_refuses_files_that_are_joined_end_to_end`, `test_a_put_refuses_joined_files_whose_last_is_shorter`, `test_a_put_takes_a_sound_file_with_other_footers_in_it`.

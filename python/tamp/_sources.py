@@ -23,6 +23,10 @@ def _is_of(library: str, value: object) -> bool:
     return any(kind.__module__.lstrip("_").partition(".")[0] == library for kind in type(value).__mro__)
 
 
+def _is_labelled(value: object) -> bool:
+    return _is_of("pandas", value) and hasattr(value, "iloc")
+
+
 def _is_padded(dtype: Any) -> bool:
     """Reports whether one of pandas' types is NumPy's bytes, which Arrow would end at their first zero."""
     dtype = dtype if hasattr(dtype, "pyarrow_dtype") else getattr(dtype, "numpy_dtype", dtype)
@@ -57,7 +61,7 @@ def for_arrow(name: str, values: Any) -> Any:
 
 def check_aligned(columns: Mapping[str, Any]) -> None:
     """pandas would pair the values of several series by their labels, and pyarrow does by their places."""
-    series = {name: values for name, values in columns.items() if _is_of("pandas", values) and hasattr(values, "iloc")}
+    series = {name: values for name, values in columns.items() if _is_labelled(values)}
     for (_, before), (name, values) in itertools.pairwise(series.items()):
         if not values.index.equals(before.index):
             raise BadDataError(f"column {name!r} has another index than the series before it; make them a DataFrame")
@@ -66,19 +70,25 @@ def check_aligned(columns: Mapping[str, Any]) -> None:
 def check_in_order(rows: Any, **given: Any) -> None:
     """Refuses a series for a frame's rows that has their labels in another order, if that would give one another value.
 
-    Rows that are just numbered from 0, as after reset_index, have no labels of their own.
+    Nothing says whether its labels or its places are meant, unless it repeats the rows' own column of its name.
     """
     holders = rows.values() if isinstance(rows, dict) else [rows]
-    rows = next((each for each in holders if _is_of("pandas", each) and hasattr(each, "iloc")), None)
-    if rows is None or (getattr(rows.index, "start", None), getattr(rows.index, "step", None)) == (0, 1):
+    index = next((each.index for each in holders if _is_labelled(each)), None)
+    if index is None:
         return
     for what, values in given.items():
-        if not _is_of("pandas", values) or not hasattr(values, "iloc") or values.index.equals(rows.index):
+        if not _is_labelled(values) or values.index.equals(index):
             continue
-        if len(values) != len(rows) or not values.index.isin(rows.index).all():
+        if len(values) != len(index) or not values.index.isin(index).all():
             continue
-        if not values.index.is_unique or not values.loc[rows.index].equals(values.set_axis(rows.index)):
-            raise BadDataError(f"the {what}s have the rows' index in another order; take them from the same frame")
+        by_place = values.set_axis(index)
+        if values.ndim == 1 and by_place.equals(rows.get(values.name)):
+            continue
+        if not values.index.is_unique or not values.loc[index].equals(by_place):
+            raise BadDataError(
+                f"the {what}s have the rows' index in another order; "
+                "give series.loc[rows.index] to pair them by label, or series.tolist() by place"
+            )
 
 
 def _polars_holds(dtype: Any, test: Callable[[Any], bool]) -> bool:

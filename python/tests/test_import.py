@@ -1,8 +1,10 @@
 """The command's imports and puts of Parquet files, as the package's readers then see them."""
 
+import io
 import json
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import botocore.session
 import pyarrow as pa
@@ -226,3 +228,29 @@ def test_a_put_refuses_files_that_are_joined_end_to_end(command: Command, table:
         (tmp_path / "both").write_bytes(between.join(2 * [(tmp_path / name).read_bytes()]))
         assert "joined end to end" in command("put", table, str(tmp_path / "both"))
     assert "Committed" in command("put", table, str(tmp_path / "0"))
+
+
+def encoded(rows: pa.Table, **options: Any) -> bytes:
+    pq.write_table(rows, file := io.BytesIO(), **options)
+    return file.getvalue()
+
+
+@pytest.mark.parametrize(("groups", "has_index"), [(2, False), (2, True), (20, False)])
+def test_a_put_refuses_joined_files_whose_last_is_shorter(
+    command: Command, table: str, tmp_path: Path, groups: int, has_index: bool
+) -> None:
+    create(command, table)
+    rows = pa.table({"k": range(groups), "v": [b"PAR1" * 2**18] * groups})
+    options = {"row_group_size": 1, "compression": "none", "write_page_index": has_index}
+    (tmp_path / "both").write_bytes(encoded(rows, **options) + encoded(rows[:1], **options))
+    assert "joined end to end" in command("put", table, str(tmp_path / "both"))
+
+
+def test_a_put_takes_a_sound_file_with_other_footers_in_it(command: Command, table: str, tmp_path: Path) -> None:
+    create(command, table)
+    inner = encoded(pa.table({"k": [1], "v": [b""]}))
+    footer = inner[-8 - int.from_bytes(inner[-8:-4], "little") :]
+    as_a_value = encoded(pa.table({"k": [1], "v": [inner * 3]}), compression="zstd", write_page_index=True)
+    for data in as_a_value, inner + footer * 3, inner.removesuffix(footer) + inner + footer:
+        (tmp_path / "sound").write_bytes(data)
+        assert "Committed" in command("put", table, str(tmp_path / "sound"))

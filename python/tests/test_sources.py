@@ -101,6 +101,9 @@ def test_partitions_with_the_frames_labels_in_another_order_are_refused(client: 
         client.replace(read, frame.sort_values("k"), partition="a", window=frame["k"])
     with pytest.raises(tamp.BadDataError, match="another order"):
         client.append(table, dict(frame.sort_values("k").items()), partition=frame["tenant"])
+    for tenants in frame["tenant"].sort_values(), frame["tenant"].sort_values().str.upper().rename(None):
+        with pytest.raises(tamp.BadDataError, match="another order"):
+            client.append(table, frame, partition=tenants)
     client.append(table, frame.sort_values("k"), partition=frame["site"])
     client.append(table, frame.sort_values("k").reset_index(drop=True), partition=frame.sort_values("k")["tenant"])
     client.append(table, frame.set_axis([7, 8]), partition=frame["tenant"])
