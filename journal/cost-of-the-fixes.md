@@ -33,3 +33,14 @@ Parquet merges take 6 to 15% longer by the median, and write more, since they no
 
 An earlier attempt to time Parquet gave nothing: all six runs of eight cases side by side passed their limit of five minutes.
 The bugs' own files have the costs that were measured only on a busy machine, or not at all. With one replica, each write of the log takes two syncs.
+
+## After more fixes
+
+The fourth release and this one ran in turn on 16 cores of one otherwise idle machine, three times each, before the last few fixes. Every run verified.
+
+| Jobs/s, in the order of the runs | The fourth release | This one |
+| --- | --- | --- |
+| `bench cycle --ship --duration 7s` | 12,558; 12,778; 15,378 | 13,600; 17,999; 13,762 |
+| `bench burst --jobs 10000` | 839; 1,038; 742 | 937; 1,147; 831 |
+
+The runs of one release differ by more than the releases do, so these show no cost, and would not show one of a tenth. Ranged listings, deletions in tables with categories, and table restores do more work than before, and were not timed.

@@ -139,7 +139,8 @@ func TestEveryCallOfAPlainGRPCClientsBurstEnds(t *testing.T) {
 	for range 400 {
 		calls.Go(func() {
 			_, err := n.GetTable(t.Context(), request)
-			for status.Code(err) == codes.ResourceExhausted {
+			// The node may also say that it was too busy for the read. A closed connection has the same code, and must fail the test.
+			for status.Code(err) == codes.ResourceExhausted || strings.HasPrefix(status.Convert(err).Message(), "no leader confirmed the read in time") {
 				time.Sleep(time.Second)
 				_, err = n.GetTable(t.Context(), request)
 			}

@@ -605,3 +605,4 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 - [The dashboard showed failures as progress, and dead workers as busy](the-dashboard-misled.md)
 - [Tidying undid a deletion's cuts, so it never ended (fixed)](tidying-undid-a-deletions-cuts.md)
 - [Three commands forgot what another cluster may have done](what-another-cluster-did-to-a-table.md)
+- [A salvage takes another table's drop for its own (open)](a-salvage-takes-another-tables-drop-for-its-own.md)

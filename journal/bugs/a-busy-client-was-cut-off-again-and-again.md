@@ -17,3 +17,5 @@ and past 128 MiB throttles a plain call before reading it. The others then finis
 **What is left.** Several clients can still pass the node's limit together: ten with 100 such calls each lost three connections, and all the calls ended within 3 s.
 
 **Test.** `TestLargePlainCallsWaitInTheClient`, `TestABurstOfLargeCallsKeepsItsConnection`, `TestEveryCallOfAPlainGRPCClientsBurstEnds`.
+
+That last test failed once on a busy machine: one of its 400 reads heard that no leader had confirmed it in time. That is an answer, which clients retry, and now the test does too. A closed connection still fails it.
