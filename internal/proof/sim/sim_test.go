@@ -66,7 +66,7 @@ func TestSeeds(t *testing.T) {
 		"checked: runs dropped", "retention set", "file removed", "merge forced", "changes followed",
 		"checked: deletes beside a backup", "backup step: KIND_RELEASE", "backup acknowledged", "checked: expiries",
 		"checked: heads", "checked: settled links", "checked: replays equal to a replica", "checked: deletes against the head", "checked: trims beside a backup",
-		"cold start", "epoch's backup complete", "takeover after an override", "uploads of earlier epochs removed",
+		"cold start", "epoch's backup complete", "uploads of earlier epochs removed",
 		"a failed request lands late", "a full store refuses a put", "a listing takes several pages",
 		"export confirmed", "a cold read", "a checkpoint shares a piece", "checked: readings by workers",
 		"checked: timely job starts", "checked: timely reassignments", "checked: timed commits", "checked: rows", "checked: deletes",
@@ -141,6 +141,9 @@ func TestNarrowConditions(t *testing.T) {
 		}},
 		{"power cuts and overrides", "deleting resumed after an override", func(p *plan) {
 			p.faults, p.overrides = only("power cut"), true
+		}},
+		{"overrides beside a lost member", "takeover after an override", func(p *plan) {
+			p.faults, p.overrides = only("power cut, a lost member and an override"), true
 		}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
