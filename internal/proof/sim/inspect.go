@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"bufio"
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -9,6 +11,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/quarrystone/tamp/internal/core/replica"
+	"github.com/quarrystone/tamp/internal/core/shard"
+	"github.com/quarrystone/tamp/internal/legacy"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -48,13 +52,14 @@ type group struct {
 	applied    uint64
 	proposedAt map[uint64]time.Duration
 	// Hashes by index, of committed entries, of catalogs and of snapshot files.
-	entries, catalogs, snapshots map[uint64]uint64
+	entries, catalogs, snapshots, oldSnapshots map[uint64]uint64
 }
 
 func newGroup(id uint32, members []uint64) *group {
 	return &group{
 		id: id, members: members, everHosted: map[uint64]bool{}, epochs: map[uint64]uint64{}, leaders: map[uint64]uint64{},
-		entries: map[uint64]uint64{}, catalogs: map[uint64]uint64{}, snapshots: map[uint64]uint64{}, proposedAt: map[uint64]time.Duration{},
+		entries: map[uint64]uint64{}, catalogs: map[uint64]uint64{}, snapshots: map[uint64]uint64{}, oldSnapshots: map[uint64]uint64{},
+		proposedAt: map[uint64]time.Duration{},
 	}
 }
 
@@ -172,8 +177,22 @@ func (h *host) inspectWrite(write *replica.Write, stored *storedWrite) {
 	}
 	h.compared = min(stored.commit, h.disk.last())
 	if snapshot := write.State.GetSnapshot(); snapshot != nil && write.DropThrough != 0 {
-		h.agree(h.group.snapshots, "snapshot", snapshot.GetIndex(), h.disk.files[snapshot.GetFile()].whole)
+		h.inspectSnapshot(snapshot.GetIndex(), h.disk.files[snapshot.GetFile()].whole)
 	}
+}
+
+// A leader converts an earlier level's state one entry before its followers, so one index may have both forms.
+func (h *host) inspectSnapshot(index uint64, whole []byte) {
+	if r := bufio.NewReader(bytes.NewReader(whole)); legacy.IsSnapshot(r) {
+		h.agree(h.group.oldSnapshots, "snapshot of an earlier level", index, whole)
+		state, err := shard.Decode(r, nil)
+		if err != nil {
+			h.fail("%v has a snapshot that does not convert: %w", h, err)
+			return
+		}
+		whole = h.bytesOf(state.(*shard.State).Current().Freeze())
+	}
+	h.agree(h.group.snapshots, "snapshot", index, whole)
 }
 
 func (h *host) agree(seen map[uint64]uint64, what string, index uint64, data []byte) {
