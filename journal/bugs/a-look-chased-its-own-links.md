@@ -13,4 +13,4 @@
 **Test.** `TestALookEndsThoughTheTurnWritesALinkDuringEveryListing`.
 
 Other seeds of `TestSeeds` were the simulator's faults. In 202001104 and 202002503 its operator did not repeat a call that was throttled for the first look after a cold start. In 202000397, 202000985 and 202003069 it killed a shard's only replica for 9 s, and never recorded that outage, since no fault followed.
-Seed 202001477 still ran out of its minute with 5,000 files of garbage. Deleting went on throughout, at about 30 files a second, and mostly waited for the simulated workers' checks. The limit was left as it is.
+Seed 202001477 still ran out of its minute with 5,000 files of garbage. Deleting went on throughout, at about 30 files a second, and mostly waited for the simulated workers' checks. The limit was left as it is, and [the cause was found later](a-backlog-of-garbage-queued-the-same-heirs.md).

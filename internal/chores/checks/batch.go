@@ -79,6 +79,13 @@ func (b *Batch) Poll(limit int) (vouched, returned []*tampv1.File, done bool) {
 	return vouched, returned, len(b.open) == 0
 }
 
+// Queues reports whether any of the batch's checks has yet to get a worker.
+func (b *Batch) Queues() bool {
+	b.desk.mu.Lock()
+	defer b.desk.mu.Unlock()
+	return slices.ContainsFunc(b.open, func(k *check) bool { return k.state == waiting })
+}
+
 // Withdraw gives up the checks that are left.
 func (b *Batch) Withdraw() {
 	b.desk.mu.Lock()

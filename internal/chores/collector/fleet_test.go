@@ -15,9 +15,11 @@ type fleetWorker struct {
 	granted chan *tampv1.Check
 }
 
-func (w *world) addWorker(tables string) fleetWorker {
+func (w *world) addWorker(tables string) fleetWorker { return w.addWorkerOf(tables, 100) }
+
+func (w *world) addWorkerOf(tables string, slots int) fleetWorker {
 	granted := make(chan *tampv1.Check, 100)
-	return fleetWorker{w.desk.Offer(tables, cap(granted), func(c *tampv1.Check) { granted <- c }), granted}
+	return fleetWorker{w.desk.Offer(tables, slots, func(c *tampv1.Check) { granted <- c }), granted}
 }
 
 func (f fleetWorker) next(w *world) *tampv1.Check {
@@ -121,6 +123,41 @@ func TestWorkersCheckHeirs(t *testing.T) {
 		if w.wantObjects(first, more[0], heir); read.Load() {
 			w.Error("the coordinator read the heir")
 		}
+	})
+}
+
+func TestABacklogDoesNotQueueOneHeirForEachRound(t *testing.T) {
+	inWorld(t, func(w *world) {
+		worker := w.addWorkerOf("", 1)
+		var ahead []string
+		for _, table := range []string{"a", "b", "c", "d"} {
+			w.create(table)
+			w.ingest(table, 3)
+			ahead = append(ahead, w.merge(table))
+		}
+		w.ingest("t", 2)
+		var heir string
+		for range 9 {
+			w.ingest("t", 1)
+			heir = w.merge("t")
+			time.Sleep(idleRest)
+		}
+		readings := 0
+		for range 20 {
+			select {
+			case check := <-worker.granted:
+				if check.Path == heir {
+					readings++
+				}
+				time.Sleep(4*idleRest - 2*fleetPoll)
+				worker.vouch(check)
+			case <-time.After(deleteDelay):
+			}
+		}
+		if readings > 2 {
+			w.Errorf("the heir was read %d times", readings)
+		}
+		w.wantObjects(append(ahead, heir)...)
 	})
 }
 
