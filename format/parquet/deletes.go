@@ -93,11 +93,15 @@ func (j *job) findsDeletedRow(s *schema) (bool, error) {
 }
 
 // findsUnusedCategory reports whether any column's dictionary has a value that no row has. Arrow's writers store all of a
-// column's categories in each file, so that may be a deleted row's. Ordered categories are part of the column's type, and stay.
+// column's categories in each file, so that may be a deleted row's. Ordered categories are part of the column's type, and stay
+// until that is dropped.
 func (j *job) findsUnusedCategory(p *pass) (_ bool, err error) {
 	defer survive(&err)
 	for _, in := range j.inputs {
 		for _, leaf := range in.leaves {
+			if leaf.isCategorical() && slices.Contains(j.table.Dropped, topOf(leaf).Name) {
+				return true, nil
+			}
 			if !leaf.isCategorical() || leaf.hasOrderedCategories() {
 				continue
 			}

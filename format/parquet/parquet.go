@@ -45,7 +45,7 @@ func (parquetFormat) Name() string { return Name }
 
 // Capabilities are those of a worker that has the format. See [worker.Capable].
 func (parquetFormat) Capabilities() []string {
-	return []string{"parquet+schema", "parquet+delete", "parquet+fold", TiedCells}
+	return []string{"parquet+schema", "parquet+delete", "parquet+sweep", "parquet+fold", TiedCells}
 }
 
 func (parquetFormat) Codec(table *tampv1.TableSpec) (format.Codec, error) { return newCodec(table) }

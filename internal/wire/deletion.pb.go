@@ -347,7 +347,11 @@ type Deletions struct {
 	Drops       []*v1.Deletion `protobuf:"bytes,8,rep,name=drops,proto3" json:"drops,omitempty"`
 	ForgotDrops bool           `protobuf:"varint,9,opt,name=forgot_drops,json=forgotDrops,proto3" json:"forgot_drops,omitempty"`
 	// From level 4: writes were salvaged or given up, and their first uploads stay among those of earlier epochs.
-	Salvaged      bool `protobuf:"varint,10,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
+	Salvaged bool `protobuf:"varint,10,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
+	// From level 4: a file that was read for this deletion, or a later one, has no unused category.
+	// That holds until the table has dropped more columns than so many.
+	SweptFrom     uint64 `protobuf:"varint,20,opt,name=swept_from,json=sweptFrom,proto3" json:"swept_from,omitempty"`
+	SweptDrops    uint64 `protobuf:"varint,21,opt,name=swept_drops,json=sweptDrops,proto3" json:"swept_drops,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,6 +461,20 @@ func (x *Deletions) GetSalvaged() bool {
 		return x.Salvaged
 	}
 	return false
+}
+
+func (x *Deletions) GetSweptFrom() uint64 {
+	if x != nil {
+		return x.SweptFrom
+	}
+	return 0
+}
+
+func (x *Deletions) GetSweptDrops() uint64 {
+	if x != nil {
+		return x.SweptDrops
+	}
+	return 0
 }
 
 // From level 4: the shard's tables that were restored from others, by rising id.
@@ -569,9 +587,13 @@ type SavedDeletion struct {
 	// The shard's last job when it was requested.
 	LastJob uint64 `protobuf:"varint,5,opt,name=last_job,json=lastJob,proto3" json:"last_job,omitempty"`
 	// Once it is done: the last tag, the last drop that is not yet tidied, and the last record of garbage, that may have its rows.
-	LastHold      uint64 `protobuf:"varint,6,opt,name=last_hold,json=lastHold,proto3" json:"last_hold,omitempty"`
-	LastMark      uint64 `protobuf:"varint,8,opt,name=last_mark,json=lastMark,proto3" json:"last_mark,omitempty"`
-	LastGarbage   uint64 `protobuf:"varint,7,opt,name=last_garbage,json=lastGarbage,proto3" json:"last_garbage,omitempty"`
+	LastHold    uint64 `protobuf:"varint,6,opt,name=last_hold,json=lastHold,proto3" json:"last_hold,omitempty"`
+	LastMark    uint64 `protobuf:"varint,8,opt,name=last_mark,json=lastMark,proto3" json:"last_mark,omitempty"`
+	LastGarbage uint64 `protobuf:"varint,7,opt,name=last_garbage,json=lastGarbage,proto3" json:"last_garbage,omitempty"`
+	// From level 4: it also takes unused categories out of the files of every cell.
+	Sweeps bool `protobuf:"varint,20,opt,name=sweeps,proto3" json:"sweeps,omitempty"`
+	// From level 4: the table had ordered categories when it was requested.
+	Ordered       bool `protobuf:"varint,21,opt,name=ordered,proto3" json:"ordered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -662,6 +684,20 @@ func (x *SavedDeletion) GetLastGarbage() uint64 {
 	return 0
 }
 
+func (x *SavedDeletion) GetSweeps() bool {
+	if x != nil {
+		return x.Sweeps
+	}
+	return false
+}
+
+func (x *SavedDeletion) GetOrdered() bool {
+	if x != nil {
+		return x.Ordered
+	}
+	return false
+}
+
 var File_internal_wire_deletion_proto protoreflect.FileDescriptor
 
 const file_internal_wire_deletion_proto_rawDesc = "" +
@@ -691,7 +727,7 @@ const file_internal_wire_deletion_proto_rawDesc = "" +
 	"\ffirst_window\x18\x02 \x01(\x12R\vfirstWindow\x12%\n" +
 	"\x0elast_partition\x18\x03 \x01(\tR\rlastPartition\x12\x1f\n" +
 	"\vlast_window\x18\x04 \x01(\x12R\n" +
-	"lastWindow\"\x92\x03\n" +
+	"lastWindow\"\xd2\x03\n" +
 	"\tDeletions\x12%\n" +
 	"\x0ejoined_version\x18\x1e \x01(\x04R\rjoinedVersion\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12!\n" +
@@ -704,12 +740,16 @@ const file_internal_wire_deletion_proto_rawDesc = "" +
 	"\x05drops\x18\b \x03(\v2\x11.tamp.v1.DeletionR\x05drops\x12!\n" +
 	"\fforgot_drops\x18\t \x01(\bR\vforgotDrops\x12\x1a\n" +
 	"\bsalvaged\x18\n" +
-	" \x01(\bR\bsalvaged\"+\n" +
+	" \x01(\bR\bsalvaged\x12\x1d\n" +
+	"\n" +
+	"swept_from\x18\x14 \x01(\x04R\tsweptFrom\x12\x1f\n" +
+	"\vswept_drops\x18\x15 \x01(\x04R\n" +
+	"sweptDrops\"+\n" +
 	"\x06Copies\x12!\n" +
 	"\x03all\x18\x01 \x03(\v2\x0f.tamp.wire.CopyR\x03all\"M\n" +
 	"\x04Copy\x12(\n" +
 	"\x05shown\x18\x01 \x01(\v2\x12.tamp.v1.TableCopyR\x05shown\x12\x1b\n" +
-	"\tlast_hold\x18\x02 \x01(\x04R\blastHold\"\xa0\x02\n" +
+	"\tlast_hold\x18\x02 \x01(\x04R\blastHold\"\xd2\x02\n" +
 	"\rSavedDeletion\x12'\n" +
 	"\x05shown\x18\x01 \x01(\v2\x11.tamp.v1.DeletionR\x05shown\x12*\n" +
 	"\x06filter\x18\x02 \x01(\v2\x12.tamp.v1.RowFilterR\x06filter\x12(\n" +
@@ -718,7 +758,9 @@ const file_internal_wire_deletion_proto_rawDesc = "" +
 	"\blast_job\x18\x05 \x01(\x04R\alastJob\x12\x1b\n" +
 	"\tlast_hold\x18\x06 \x01(\x04R\blastHold\x12\x1b\n" +
 	"\tlast_mark\x18\b \x01(\x04R\blastMark\x12!\n" +
-	"\flast_garbage\x18\a \x01(\x04R\vlastGarbageB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
+	"\flast_garbage\x18\a \x01(\x04R\vlastGarbage\x12\x16\n" +
+	"\x06sweeps\x18\x14 \x01(\bR\x06sweeps\x12\x18\n" +
+	"\aordered\x18\x15 \x01(\bR\aorderedB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_deletion_proto_rawDescOnce sync.Once

@@ -340,6 +340,20 @@ func (m *Deletions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.SweptDrops != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SweptDrops))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.SweptFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SweptFrom))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Salvaged {
 		i--
 		if m.Salvaged {
@@ -576,6 +590,30 @@ func (m *SavedDeletion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Ordered {
+		i--
+		if m.Ordered {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.Sweeps {
+		i--
+		if m.Sweeps {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.LastMark != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastMark))
@@ -827,6 +865,12 @@ func (m *Deletions) SizeVT() (n int) {
 	if m.Salvaged {
 		n += 2
 	}
+	if m.SweptFrom != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SweptFrom))
+	}
+	if m.SweptDrops != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SweptDrops))
+	}
 	if m.JoinedVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.JoinedVersion))
 	}
@@ -917,6 +961,12 @@ func (m *SavedDeletion) SizeVT() (n int) {
 	}
 	if m.LastMark != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastMark))
+	}
+	if m.Sweeps {
+		n += 3
+	}
+	if m.Ordered {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1838,6 +1888,44 @@ func (m *Deletions) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Salvaged = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SweptFrom", wireType)
+			}
+			m.SweptFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SweptFrom |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SweptDrops", wireType)
+			}
+			m.SweptDrops = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SweptDrops |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field JoinedVersion", wireType)
@@ -2326,6 +2414,46 @@ func (m *SavedDeletion) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sweeps", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Sweeps = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ordered", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Ordered = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

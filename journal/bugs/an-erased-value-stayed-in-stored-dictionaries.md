@@ -10,8 +10,18 @@
 
 That left the files whose bounds rule the rows out, which no deletion opened. So the leader now gives a job to each file that no deletion has read yet, if the table has categories, or has text and the file was imported.
 
-**Still open.** Ordered categories are part of the column's type. A deletion has no fence outside its cells, so it opens no file there. And nothing tells a file that an older worker has read for a deletion from a clean one.
+Three gaps were left, which level 4 closes.
 
-**Cost.** In such a table a deletion reads every file that was written or imported since the last, and its forecast counts those. It waits if one of them is quarantined.
+| Gap | Fix | Test |
+| --- | --- | --- |
+| A deletion of some cells opened no file of the others. | It is fenced in every cell. Outside its own, its jobs get a filter that takes no row. | `test_a_deleted_value_leaves_the_categories_of_other_cells` |
+| A file that an older worker had read passed for clean. | A table notes its first deletion that sweeps, and trusts no earlier one. Such jobs need the capability `parquet+sweep`. | `TestASweepTrustsNoEarlierWorker` |
+| Ordered categories stay, and the deletion was called erased. | It stays done, and says what is kept. After the column is dropped, a deletion rewrites every file that has it, and is erased. | `test_a_deletion_says_that_ordered_categories_stay_until_they_are_dropped` |
 
-**Tests.** `TestADeletedValueLeavesTheDictionaryOfAFileThatHasNoRowWithIt`, `test_a_deleted_value_leaves_the_categories_of_a_file_that_cannot_have_its_row`, `test_known_bug_a_deleted_value_stays_among_ordered_categories`.
+Taking one value out of ordered categories was rejected. They are the column's type, so every writer's next append would be refused, and files of both types could not be read together meanwhile.
+Saying so only if the deletion tests that column was rejected too: a deletion by id leaves the name just the same.
+
+**Cost.** In such a table a deletion reads every file that was written or imported since the last, in any cell, and its forecast counts those. It waits if one of them is quarantined, and for a worker of this release.
+A table with ordered categories never calls a deletion erased, even if they are harmless, such as the levels of a log.
+
+**Other tests.** `TestADeletedValueLeavesTheDictionaryOfAFileThatHasNoRowWithIt`, `test_a_deleted_value_leaves_the_categories_of_a_file_that_cannot_have_its_row`.

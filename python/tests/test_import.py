@@ -209,15 +209,34 @@ def test_a_deleted_value_leaves_the_categories_of_a_file_that_cannot_have_its_ro
     assert " 1 file" in command("table", "delete-rows", table, "--key=3", "--dry-run")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ordered categories are part of a column's type")
-def test_known_bug_a_deleted_value_stays_among_ordered_categories(client: tamp.Client, table: str) -> None:
-    rows = pa.table({"k": [1, 2], "user": pa.DictionaryArray.from_arrays([0, 1], ["ann", "mia"], ordered=True)})
+def stored_bytes(client: tamp.Client, table: str) -> bytes:
+    with client.snapshot(table) as snapshot:
+        stored = [pq.read_table(file.path, filesystem=snapshot.filesystem) for file in snapshot.files]
+    return b"".join(encoded(rows, compression="none") for rows in stored)
+
+
+def test_a_deleted_value_leaves_the_categories_of_other_cells(
+    client: tamp.Client, command: Command, table: str
+) -> None:
+    rows = pa.table({"k": [1, 1], "user": pa.DictionaryArray.from_arrays([0, 1], ["ann@", "mia@"])})
+    client.create_table(table, rows.schema, sort_by=["k"])
+    upload(client, table, {"a/0.parquet": rows[:1], "b/0.parquet": rows[1:]})
+    assert "Imported 2 files" in command("import", "--prefix", f"lake/{table}", "--table", table)
+    command("resume", table)
+    assert client.delete_rows(table, tamp.column("k") == 1, partition="b").wait(120).deleted_rows == 1
+    stored = stored_bytes(client, table)
+    assert (b"ann@" in stored, b"mia@" in stored) == (True, False)
+
+
+def test_a_deletion_says_that_ordered_categories_stay_until_they_are_dropped(client: tamp.Client, table: str) -> None:
+    rows = pa.table({"k": [1, 2], "user": pa.DictionaryArray.from_arrays([0, 1], ["ann@", "mia@"], ordered=True)})
     client.create_table(table, rows.schema, sort_by=["k"])
     client.append(table, rows)
-    client.delete_rows(table, tamp.column("k") == 2).wait(120)
-    with client.snapshot(table) as snapshot:
-        users = pq.read_table(snapshot.files[0].path, filesystem=snapshot.filesystem)["user"]
-    assert users.chunk(0).dictionary.to_pylist() == ["ann"]
+    done = client.delete_rows(table, tamp.column("k") == 2).wait(120)
+    assert ("ordered categories" in done.kept_by, done.erased_at) == (True, None)
+    client.drop_columns(table, ["user"])
+    assert "ordered" not in client.delete_rows(table, tamp.column("k") == 2).wait(120).kept_by
+    assert b"mia@" not in stored_bytes(client, table)
 
 
 def test_a_put_refuses_files_that_are_joined_end_to_end(command: Command, table: str, tmp_path: Path) -> None:

@@ -92,8 +92,9 @@ func (c *Catalog) cloneDeletions(t, old *Table) {
 	}
 	t.lastPosition, t.deletedRows = old.lastPosition, old.deletedRows
 	t.deletions = &wire.Deletions{Last: old.deletions.Last, LastRequest: old.deletions.LastRequest, Paused: len(old.deletions.Open) > 0}
+	t.deletions.SweptFrom, t.deletions.SweptDrops = old.deletions.SweptFrom, old.deletions.SweptDrops
 	for _, d := range old.deletions.Open {
-		t.deletions.Open = append(t.deletions.Open, &wire.SavedDeletion{Shown: d.Shown, Filter: d.Filter, Left: d.Left})
+		t.deletions.Open = append(t.deletions.Open, &wire.SavedDeletion{Shown: d.Shown, Filter: d.Filter, Left: d.Left, Sweeps: d.Sweeps, Ordered: d.Ordered})
 	}
 	c.indexDeletions(t)
 }

@@ -50,10 +50,10 @@ func (im *Image) walk(w *Walk, deletions []*wire.SavedDeletion, maxRuns int, vis
 
 // hullOf returns cells, and a range of them, that hold all which some deletions have left. The range may have no end.
 func hullOf(deletions []*wire.SavedDeletion) (cells *tampv1.Cells, first Cell, last *Cell) {
-	cells = &tampv1.Cells{Partition: deletions[0].Shown.Cells.Partition, MinWindow: new(int64(math.MaxInt64)), MaxWindow: new(int64(math.MinInt64))}
+	cells = &tampv1.Cells{Partition: reachOf(deletions[0]).Partition, MinWindow: new(int64(math.MaxInt64)), MaxWindow: new(int64(math.MinInt64))}
 	var firsts, lasts []Cell
 	for _, d := range deletions {
-		of := d.Shown.Cells
+		of := reachOf(d)
 		minWindow, maxWindow := runstore.WindowsOf(of)
 		*cells.MinWindow, *cells.MaxWindow = min(*cells.MinWindow, minWindow), max(*cells.MaxWindow, maxWindow)
 		if of.Partition == nil || of.GetPartition() != cells.GetPartition() {
@@ -126,6 +126,10 @@ func (s *Survey) Progress() *wire.DeletionProgress {
 func (im *Image) Forecast(req *wire.DeleteRows, goOn func() bool) *tampv1.Deletion {
 	const runsPerStep = 1 << 16
 	d, s := im.newDeletion(req), &Survey{}
+	swept := &wire.Deletions{SweptFrom: im.deletions.GetSweptFrom(), SweptDrops: im.deletions.GetSweptDrops()}
+	im.planSweep(d, swept)
+	im = new(*im)
+	im.deletions = swept
 	s.begin(im, []*wire.SavedDeletion{d})
 	for more := true; more && goOn(); {
 		_, more = s.Step(im, runsPerStep)

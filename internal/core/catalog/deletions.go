@@ -62,6 +62,7 @@ func (c *Catalog) changeDeletions(t *Table) *wire.Deletions {
 		Last: had.GetLast(), LastRequest: had.GetLastRequest(), Open: slices.Clone(had.GetOpen()), Ended: slices.Clone(had.GetEnded()),
 		Forgotten: had.GetForgotten(), ForgottenVersion: had.GetForgottenVersion(), JoinedVersion: had.GetJoinedVersion(), Paused: had.GetPaused(),
 		Drops: had.GetDrops(), ForgotDrops: had.GetForgotDrops(), Salvaged: had.GetSalvaged(),
+		SweptFrom: had.GetSweptFrom(), SweptDrops: had.GetSweptDrops(),
 	}
 	return t.deletions
 }
@@ -79,7 +80,7 @@ func (c *Catalog) pauseDeletions(t *Table, paused bool) {
 func copyOfDeletion(d *wire.SavedDeletion) *wire.SavedDeletion {
 	return &wire.SavedDeletion{
 		Shown: clone(d.Shown), Filter: d.Filter, Left: d.Left, Version: d.Version, LastJob: d.LastJob,
-		LastHold: d.LastHold, LastMark: d.LastMark, LastGarbage: d.LastGarbage,
+		LastHold: d.LastHold, LastMark: d.LastMark, LastGarbage: d.LastGarbage, Sweeps: d.Sweeps, Ordered: d.Ordered,
 	}
 }
 
@@ -144,6 +145,9 @@ func (c *Catalog) deleteRows(req *wire.DeleteRows) *wire.Outcome {
 	c.noteCopy(t)
 	d, deletions := t.newDeletion(req), c.changeDeletions(t)
 	d.LastJob = uint64(c.lastJob)
+	if c.Level() >= wire.Level4 {
+		t.planSweep(d, deletions)
+	}
 	deletions.Last, deletions.LastRequest, deletions.Open = d.Shown.Number, d.Shown.Request, append(deletions.Open, d)
 	c.indexDeletions(t)
 	return &wire.Outcome{Deletion: t.show(d)}
@@ -223,7 +227,7 @@ func commonCells(left, found *wire.CellRange) (_ *wire.CellRange, some bool) {
 // endDeletion follows changeDeletions.
 func (c *Catalog) endDeletion(t *Table, index int, state tampv1.DeletionState) {
 	deletions := t.deletions
-	d := &wire.SavedDeletion{Shown: t.show(deletions.Open[index]), Version: uint64(t.version)}
+	d := &wire.SavedDeletion{Shown: t.show(deletions.Open[index]), Version: uint64(t.version), Ordered: deletions.Open[index].Ordered}
 	c.noteKeepers(t, d)
 	d.Shown.State, d.Shown.FilesLeft, d.Shown.RowsLeft, d.Shown.BytesLeft = state, new(uint64), 0, 0
 	deletions.Open, deletions.Ended = slices.Delete(deletions.Open, index, index+1), append(deletions.Ended, d)

@@ -11,10 +11,14 @@ import (
 
 // Deletions describes a table's, at a time in Unix ms. With 0, the times of their erasure count from now.
 func (c *Catalog) Deletions(t *Table, nowMs int64) (all []*tampv1.Deletion) {
+	// Below level 4 a deletion notes nothing of its table's types.
+	isOrdered := len(t.deletions.GetEnded()) > 0 && hasOrderedCategories(t.spec)
 	for _, d := range t.allDeletions() {
 		shown := t.show(d)
 		if shown.State == tampv1.DeletionState_DELETION_STATE_DONE {
-			if shown.KeptBy, shown.ErasedUnixMs = c.keeperUntil(t, d, nowMs); shown.KeptBy == "" {
+			if shown.KeptBy, shown.ErasedUnixMs = c.keeperUntil(t, d, nowMs); d.Ordered || isOrdered {
+				shown.KeptBy, shown.ErasedUnixMs = keptAsCategories(shown.KeptBy), 0
+			} else if shown.KeptBy == "" {
 				shown.State = tampv1.DeletionState_DELETION_STATE_ERASED
 			}
 		}

@@ -35,7 +35,7 @@ func init() {
 			rewrite := &tampv1.Rewrite{}
 			for _, d := range j.Table.deletionsIn(j.spans[0].Cell, j.terms) {
 				if fenceOf(d) >= j.positions[0] {
-					rewrite.Deletes = append(rewrite.Deletes, d.Filter)
+					rewrite.Deletes = append(rewrite.Deletes, filterIn(d, j.spans[0].Cell))
 				}
 			}
 			return rewrite
@@ -53,7 +53,7 @@ func endsOf(r *wire.CellRange) (first, last Cell) {
 // isLeft reports whether a cell may still have rows of an open deletion.
 func isLeft(d *wire.SavedDeletion, cell Cell) bool {
 	first, last := endsOf(d.Left)
-	return cell.In(d.Shown.Cells) && (d.Left == nil || first.Compare(cell) <= 0 && cell.Compare(last) <= 0)
+	return cell.In(reachOf(d)) && (d.Left == nil || first.Compare(cell) <= 0 && cell.Compare(last) <= 0)
 }
 
 // deletionsIn returns the open deletions up to a number that may have rows in a cell, oldest first.
@@ -116,7 +116,7 @@ func (t *tableState) mayHaveRows(d *wire.SavedDeletion, at Place, f *File) bool 
 	if t.mayHaveOthersValues(f) {
 		return true
 	}
-	if !d.Filter.HasKeysBetween(f.MinKey, f.MaxKey) {
+	if !at.In(d.Shown.Cells) || !d.Filter.HasKeysBetween(f.MinKey, f.MaxKey) {
 		return false
 	}
 	_, seconds := t.HomeOf(at.Cell)

@@ -132,7 +132,9 @@ func (im *Image) planPass(pass *tampv1.Joined) *tampv1.Joined {
 // deletionParts reports whether an open deletion treats a cell otherwise than the rest of the one that it would join. The join must then wait.
 func (t *tableState) deletionParts(home Cell, seconds int64, cell Cell) bool {
 	return slices.ContainsFunc(t.deletions.GetOpen(), func(d *wire.SavedDeletion) bool {
-		return isLeft(d, cell) != isLeft(d, home) || isLeft(d, home) && t.windowFrom(home.Window, seconds).cutBy(d.Shown.Cells) != ""
+		own := d.Shown.Cells
+		return isLeft(d, cell) != isLeft(d, home) ||
+			isLeft(d, home) && (cell.In(own) != home.In(own) || home.In(own) && t.windowFrom(home.Window, seconds).cutBy(own) != "")
 	})
 }
 

@@ -43,9 +43,12 @@ func init() {
 	})
 }
 
-// RewriteCapability returns what a worker of a format declares to get the jobs of a kind of rewrite.
-func RewriteCapability(format string, kind wire.RewriteKind) string {
-	return format + rewriteKinds[kind].capability
+// RewriteCapability returns what a worker declares to get the table's jobs of a kind of rewrite.
+func (t *Table) RewriteCapability(kind wire.RewriteKind) string {
+	if kind == wire.RewriteKind_REWRITE_KIND_DELETE && t.isSweeping() {
+		return sweeping
+	}
+	return t.spec.GetFormat() + rewriteKinds[kind].capability
 }
 
 // RoomForRewrites returns how many more may start.
@@ -135,7 +138,7 @@ func (j *Job) RewriteKind() wire.RewriteKind {
 // Needs returns the capability that a grant of the job must name, or "".
 func (j *Job) Needs() string {
 	if j.rewrite() != nil {
-		return RewriteCapability(j.Table.spec.GetFormat(), j.RewriteKind())
+		return j.Table.RewriteCapability(j.RewriteKind())
 	}
 	return j.Table.NeededOfWorkers()
 }

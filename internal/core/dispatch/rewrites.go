@@ -22,7 +22,7 @@ var rewriteJobs = [...]jobKind{wire.RewriteKind_REWRITE_KIND_DELETE: deletesRows
 func kindOfRewrite(j *catalog.Job) jobKind { return rewriteJobs[j.RewriteKind()] }
 
 func capabilityFor(t *catalog.Table, rewrite int) string {
-	return catalog.RewriteCapability(t.Spec().GetFormat(), wire.RewriteKind(rewrite))
+	return t.RewriteCapability(wire.RewriteKind(rewrite))
 }
 
 func (by taker) undeclaredRewrites(t *catalog.Table) (kinds jobKind) {
