@@ -56,7 +56,27 @@ func (w *Writer) newConversion(ctx context.Context, file io.ReaderAt, size int64
 		return nil, err
 	}
 	p.progress, p.mends = task.Progress, true
-	return &conversion{j, in, p, w.Place, w.Sorts, w.widensUnsigned()}, nil
+	hidesDigest, err := j.hashesAsOtherRows(in, target)
+	return &conversion{j, in, p, w.Place, w.Sorts, hidesDigest}, err
+}
+
+// hashesAsOtherRows reports whether a file has a number of 64 bits with the hash that another had before its column widened,
+// as -1 has that of the uint32 4294967295. Its digest would then make it pass for a replay of those rows.
+func (j *job) hashesAsOtherRows(in *input, target *schema) (found bool, _ error) {
+	for _, leaf := range target.leaves {
+		bits, _ := leaf.kind.Integer()
+		wasUnsigned := bits == 64 && j.table.MayHaveWidened(columns.FromUint32)
+		wasFloat := leaf.kind.FloatBits() == 64 && j.table.MayHaveWidened(columns.FromFloat32)
+		if found || !wasUnsigned && !wasFloat {
+			continue
+		}
+		collides := func(n uint64) bool { return n == uint64(int32(n)) && (int32(n) < 0 || wasFloat && n != 0) }
+		p := &pass{ctx: j.ctx, progress: j.task.Progress}
+		if err := p.visit(in, leaf, func(v *column.Vector) { found = found || slices.ContainsFunc(v.Numbers, collides) }); err != nil {
+			return false, err
+		}
+	}
+	return found, nil
 }
 
 // A sink is given each output, which lasts until it returns.

@@ -95,7 +95,6 @@ type Writer struct {
 	// background is nil unless uploads may outlast Upload.
 	background *merging.Uploader
 	allowance  *semaphore.Weighted
-	declared   bool
 }
 
 // NewWriter takes an ingest's task, and its table as [WithStoredColumns] returns it.
@@ -155,40 +154,8 @@ func (w *Writer) Declare(ctx context.Context, c *client.Client, id uint64) error
 	if err == nil {
 		// Another writer may have come first, with other types or ids.
 		w.table, err = columns.Load(answer)
-		w.declared = true
 	}
 	return err
-}
-
-// widensUnsigned reports whether a replay's files have 64 bits where the table has an unsigned 32. Digests give the upper half
-// of those the hashes of negative numbers, so they cannot show that the rows are the same.
-func (w *Writer) widensUnsigned() bool {
-	if !w.must || w.declared {
-		return false
-	}
-	stored, err := columns.Load(w.task.Table)
-	if err != nil {
-		return false
-	}
-	kept := unsignedOf32Bits(w.table)
-	for path := range unsignedOf32Bits(stored) {
-		if !kept[path] {
-			return true
-		}
-	}
-	return false
-}
-
-func unsignedOf32Bits(s *columns.Schema) map[string]bool {
-	paths := map[string]bool{}
-	for _, c := range s.Columns {
-		c.Walk(func(path string, f *columns.Field) {
-			if bits, signed := f.Type.Integer(); bits == 32 && !signed {
-				paths[path] = true
-			}
-		})
-	}
-	return paths
 }
 
 // UploadInBackground lets small files upload while the next are converted. Upload's files are then complete, and in the store,

@@ -38,6 +38,7 @@ type admission struct {
 	mode  Mode
 	// evolved is set by a change that workers of earlier releases would take for damage.
 	evolved bool
+	widened Widening
 	// paths has the ids that are taken. It is made when a new field first has one.
 	paths map[int32]string
 
@@ -84,6 +85,7 @@ func (s *Schema) Admit(rows *Schema, mode Mode) (*Schema, error) {
 	if _, err := out.calendarKeys(); err != nil {
 		return nil, err
 	}
+	out.Widened |= a.widened
 	if mode == Converted {
 		out.chosenIDs = s.withChosenIDs(rows, added)
 	}

@@ -90,6 +90,9 @@ func (s *Schema) replaced(wanted *Schema) *Schema {
 	kept := byName(wanted.Columns)
 	out.Evolved = s.Evolved || slices.ContainsFunc(s.Columns, func(c *Field) bool { return kept[c.Name] == nil || kept[c.Name].Text() != c.Text() })
 	for i, c := range out.Columns {
+		if old := had[c.Name]; old != nil && old.Text() != c.Text() {
+			out.Widened = FromUint32 | FromFloat32
+		}
 		switch old := had[c.Name]; {
 		case old != nil && old.Text() == c.Text() && old.mark == c.mark && (c.ID == NoID || c.ID == old.ID):
 			out.Columns[i] = old

@@ -31,23 +31,39 @@ func (s *Schema) withChosenIDs(rows *Schema, added []*Field) map[string]int32 {
 	return chosen
 }
 
+// mayBeChosenIDs returns the ids that a writer may have chosen. Of a table that the fourth release has declared, that is all.
+func (s *Schema) mayBeChosenIDs() map[string]int32 {
+	if s.Noted && len(s.chosenIDs) < maxNotedIDs {
+		return s.chosenIDs
+	}
+	ids := map[string]int32{}
+	for _, c := range s.Columns {
+		c.Walk(func(path string, f *Field) { ids[path] = max(ids[path], f.ID) })
+	}
+	return ids
+}
+
 // checkNotAddedAgain passes a writer that numbers its fields by position, since another of its fields then has the old id.
 func (s *Schema) checkNotAddedAgain(rows *Schema) (err error) {
-	if len(s.chosenIDs) == 0 || rows.isDeclaration() {
+	if rows.isDeclaration() {
+		return nil
+	}
+	ids := s.mayBeChosenIDs()
+	if len(ids) == 0 {
 		return nil
 	}
 	// The sort columns show whether these are the table's numbers at all.
 	for _, name := range s.SortBy {
-		if id, chosen := s.chosenIDs[name]; !chosen || rows.Column(name).ID != id {
+		if id, chosen := ids[name]; !chosen || rows.Column(name).ID != id {
 			return nil
 		}
 	}
 	used := rows.paths()
 	for _, c := range rows.Columns {
 		c.Walk(func(path string, f *Field) {
-			id, chosen := s.chosenIDs[path]
+			id, chosen := ids[path]
 			if _, moved := used[id]; chosen && f.ID > id && !moved && err == nil {
-				err = fmt.Errorf("column %q has field id %d, but had %d in earlier rows, so it may have been dropped and added again; "+
+				err = fmt.Errorf("column %q has field id %d, but has %d in the table, so it may have been dropped and added again; "+
 					"give it a new name, or write it with no ids if it is the same column", path, f.ID, id)
 			}
 		})

@@ -1,15 +1,14 @@
 package columns
 
 import (
-	"errors"
+	"fmt"
 	"testing"
 
-	"github.com/quarrystone/tamp/internal/proof/known"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// The fourth release stored this spec both for rows with the ids 1 and 2, and for rows with none.
-func TestKnownBugAColumnThatTheFourthReleaseDeclaredMayBeAddedAgain(t *testing.T) {
+// The fourth release stored the same spec for rows with the ids 1 and 2 as for rows with none.
+func TestAColumnThatTheFourthReleaseDeclaredIsNotAddedAgain(t *testing.T) {
 	load := func(fields string) *Schema {
 		s, err := Load(&tampv1.TableSpec{FormatOptions: `{"sort_by":["k"],"columns":{"k":"INT64","v":"INT64"}}`, Schema: fields})
 		if err != nil {
@@ -17,9 +16,18 @@ func TestKnownBugAColumnThatTheFourthReleaseDeclaredMayBeAddedAgain(t *testing.T
 		}
 		return s
 	}
-	var wrong error
-	if _, err := load(`{"fields":[1,2]}`).Admit(&Schema{Columns: load(`{"fields":[1,3]}`).Columns}, Converted); err == nil {
-		wrong = errors.New("the new column shows the old one's values")
+	for _, c := range []struct {
+		table, ids string
+		fits       bool
+	}{
+		{`{"fields":[1,2]}`, "1,3", false},
+		{`{"fields":[1,2]}`, "1,2", true},
+		{`{"fields":[1,2]}`, "7,9", true},
+		{`{"noted":true,"fields":[1,2]}`, "1,3", true},
+	} {
+		rows := &Schema{Columns: load(fmt.Sprintf(`{"fields":[%s]}`, c.ids)).Columns}
+		if _, err := load(c.table).Admit(rows, Converted); (err == nil) != c.fits {
+			t.Errorf("%v: %v", c, err)
+		}
 	}
-	known.Bug(t, wrong)
 }

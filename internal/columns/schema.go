@@ -43,6 +43,36 @@ type Traits struct {
 	SparkVersion string `json:"spark_version,omitempty"`
 	// Bounds are the columns that an admin chose to have bounds.
 	Bounds []string `json:"bounds,omitempty"`
+	// Widened says which kinds of column have.
+	Widened Widening `json:"widened,omitempty"`
+	// Noted is set if Widened and the chosen ids cover the table's whole life. The fourth release notes neither, and
+	// leaves this out of any schema that it writes.
+	Noted bool `json:"noted,omitempty"`
+}
+
+// A Widening is a set of those after which a number may have the hash that another had before.
+type Widening byte
+
+// These are the kinds of [Widening].
+const (
+	FromUint32 Widening = 1 << iota
+	FromFloat32
+)
+
+func wideningOf(from, to Type) Widening {
+	switch {
+	case from == to:
+	case from.Logical == "UINT32":
+		return FromUint32
+	case from.FloatBits() == 32:
+		return FromFloat32
+	}
+	return 0
+}
+
+// MayHaveWidened is false only if no column of the table ever has, in that way.
+func (t *Traits) MayHaveWidened(from Widening) bool {
+	return t.Widened&from != 0 || t.Evolved && !t.Noted
 }
 
 // supplement is TableSpec.schema.
@@ -123,6 +153,7 @@ func LoadDeclaration(spec Spec) (*Schema, error) {
 		return nil, errors.New("its schema has more columns than its format options")
 	}
 	s := &Schema{Keys: options.Keys, Traits: more.Traits, chosenIDs: options.FieldIDs}
+	s.Noted = s.Noted || len(more.Fields) == 0 && !more.Evolved
 	unused := maps.Clone(options.FieldIDs)
 	for i, c := range options.Columns {
 		f, err := ParseColumn(c.Name, c.Type)

@@ -9,7 +9,7 @@ Refusing every other id would turn away writers that number by position. For the
 
 **Cost.** The format options of such a table are longer.
 
-**No fix is possible for the fourth release's columns.** It stored the same spec and the same files for rows with the ids 1 and 2 as for rows with none. Rows with the ids 1 and 3 must be refused in the first table, and taken in the second,
-where columns are promised to match by name. `TestKnownBugAColumnThatTheFourthReleaseDeclaredMayBeAddedAgain`.
+**The fourth release's tables.** It stored the same spec for rows with the ids 1 and 2 as for rows with none, so nothing says whether the ids 1 and 3 mean a new column. Tamp now refuses them there, and in a table with too many ids to note.
+A schema says whether its ids have been noted all along. The cost is that a sound writer with such ids must leave them out. `TestAColumnThatTheFourthReleaseDeclaredIsNotAddedAgain`.
 
 **Test.** `test_a_column_that_was_added_again_is_refused`.

@@ -1,4 +1,4 @@
-# A negative number passed for the replay of an unsigned one (partly open)
+# A negative number passed for the replay of an unsigned one
 
 **Found by** a model that tested the unchanged programs.
 
@@ -6,8 +6,9 @@
 
 **Cause.** A column digest extends 32 bits by their sign, whatever their type.
 
-**Fix.** A replay that would widen such a column gives no digest, so Tamp says that it cannot tell.
+**Fix.** Digests are stored, so their rule cannot change. Instead a table's schema notes that a `uint32` or a `float32` has widened. A file then gets no digest if one of its numbers hashes as a narrower one would, and a replay of it is compared by its bytes.
+A table whose schema the fourth release has changed counts as widened. The first fix looked only at a replay that would itself widen the column, and missed a widening in between.
 
-**Still open.** If another write has widened the column in between, nothing says that it was unsigned. Digests are stored, so their rule cannot change.
+**Cost.** In such a table `tamp put` decodes its numbers of 64 bits once more. A sound replay with a small negative one, of a commit from before the widening or the upgrade, is told that Tamp cannot tell.
 
-**Tests.** `test_a_negative_number_is_no_replay_of_an_unsigned_one`, `test_known_bug_minus_one_passes_for_an_unsigned_number`.
+**Tests.** `test_a_negative_number_is_no_replay_of_an_unsigned_one`, `test_nor_is_it_once_the_column_has_widened`.
