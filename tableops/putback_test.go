@@ -47,6 +47,10 @@ func TestARepairOverwritesNoSoundObjectWithOtherBytes(t *testing.T) {
 		t.Errorf("the object has %q", got)
 	}
 	requireKind(t, replaceWith(t, table, file.Path, own, false), nil)
+
+	lose(file)
+	requireKind(t, replaceWith(t, table, file.Path, block("z=999"), false), tableops.ErrUnprovenCopy)
+	requireKind(t, replaceWith(t, table, file.Path, own, true), nil)
 }
 
 func TestALostFileWithNoChecksumIsPutBackOnTrust(t *testing.T) {

@@ -33,6 +33,9 @@ func (o ReplaceOptions) judgeCopy(ctx context.Context, store worker.Store, spec 
 		return nil
 	}
 	doubt := doubtAbout(spec, old, file)
+	if doubt == weakChecksum && hasSoundTwin(ctx, store, old, file) {
+		return nil
+	}
 	if doubt == "" {
 		if doubt, err = doubtAboutOrder(ctx, store, spec, old, file); err != nil {
 			return fmt.Errorf("nothing was changed: %w", err)
@@ -103,8 +106,23 @@ func doubtAbout(spec *tampv1.TableSpec, old, file *tampv1.File) string {
 		return "the old file has no digest that can be checked here, and no checksum"
 	case !sameBytes(old, file):
 		return "its bytes differ, and the old file has no digest that can be checked here"
+	case notBuiltIn != nil:
+		return weakChecksum
 	}
 	return ""
+}
+
+// No built-in format is such a one: an sstable masks the CRC32C of its blocks.
+const weakChecksum = "there is only its checksum to go by, which other rows have too in a format whose blocks end with their own"
+
+// hasSoundTwin reports whether the old object can still be read, and has just the copy's bytes.
+func hasSoundTwin(ctx context.Context, store worker.Store, old, file *tampv1.File) bool {
+	gets, copyErr := hashOf(ctx, store, file)
+	if local, ok := store.(localCopy); ok {
+		store = local.Store
+	}
+	has, err := hashOf(ctx, store, old)
+	return err == nil && copyErr == nil && has == gets
 }
 
 func sameBytes(old, file *tampv1.File) bool {

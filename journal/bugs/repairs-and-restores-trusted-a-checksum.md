@@ -12,4 +12,7 @@ Each test failed without its fix. The first fix uploaded the copy under an inges
 
 **Cost.** A restore asks the store once more for each file, and reads the copy if the store gives no CRC32C of it.
 
-**What is left.** In such a format, nothing tells a wrong copy of a *lost* file from the right one. A restore that is interrupted names only the damage that its last run met.
+In such a format, nothing tells a wrong copy of a *lost* file from the right one. So in any format that is not built in, that now needs `--yes`, as the first test shows.
+Searching the copy for such blocks was rejected: in a file of 1 MB, over a hundred ranges end with their CRC32C by chance.
+
+**What is left.** A restore that is interrupted names only the damage that its last run met.
