@@ -42,7 +42,7 @@ def filter_of(condition: Message, stored: pa.Schema, shown: pa.Schema) -> pc.Exp
 
 
 def outside_of(condition: Message, stored: pa.Schema) -> list[pc.Expression]:
-    """Describes the first few kinds of row that fail a condition, each as pyarrow would a partition."""
+    """Describes the kinds of row that fail a condition, each as pyarrow would a partition. Too many become one that has every row."""
     kinds: Iterator[pc.Expression]
     parts = (outside_of(part, stored) for part in condition["all"] or condition["any"])
     if condition["all"]:
@@ -52,7 +52,9 @@ def outside_of(condition: Message, stored: pa.Schema) -> list[pc.Expression]:
     else:
         kinds = _failing(condition, plain(stored.field(condition["column"]).type))
     # Each kind of a long OR is long itself.
-    return list(itertools.islice(kinds, max(1, _MOST_KINDS // max(1, len(condition["any"]) // 4))))
+    most = max(1, _MOST_KINDS // max(1, len(condition["any"]) // 4))
+    first = list(itertools.islice(kinds, most + 1))
+    return first if len(first) <= most else [pc.scalar(True)]
 
 
 def _failing(test: Message, kind: pa.DataType) -> Iterator[pc.Expression]:
@@ -60,10 +62,8 @@ def _failing(test: Message, kind: pa.DataType) -> Iterator[pc.Expression]:
     column, edges = pc.field(test["column"]), list(map(base64.b64decode, test["edges"]))
     if not test["null"]:
         yield column.is_null()
-    elif pa.types.is_fixed_size_binary(kind):
-        yield column >= pa.scalar(bytes(kind.byte_width), kind)
     if kind != _compared_as(kind, edges) or kind in (pa.float64(), pa.null()):
-        yield from (column == value for value in (False, True) if kind == pa.bool_())
+        yield pc.scalar(True)
         return
     gaps = edges[1:] if edges[:1] == [b""] else [b"", *edges]
     if kind not in (pa.string(), pa.binary()):

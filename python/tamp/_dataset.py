@@ -147,6 +147,9 @@ def parquet_format() -> ds.ParquetFileFormat:
 class _Unsliced:
     """Gives no slice of a matrix to a filter, or to the caller. See _kernels.py."""
 
+    # Is set if it has a missing file that no filter leaves out. Its scans are then of its origin.
+    _is_shut = False
+
     def scanner(
         self: ds.Dataset, columns: _Columns = None, filter: ds.Expression | None = None, **options: Any
     ) -> ds.Scanner:
@@ -162,7 +165,7 @@ class _Unsliced:
 
     def sort_by(self: ds.Dataset, *arguments: Any, **options: Any) -> ds.Dataset:
         """pyarrow's own would apply the dataset's filter, with no call of scanner."""
-        source = ds.InMemoryDataset(self.to_table()) if _reads_matrices(self) else self
+        source = ds.InMemoryDataset(self.to_table()) if _reads_matrices(self) or self._is_shut else self
         return ds.Dataset.sort_by(source, *arguments, **options)
 
 
@@ -205,6 +208,8 @@ class _Files(_Unsliced, ds.FileSystemDataset):  # type: ignore[misc]
         filter: ds.Expression | None = None,
         **options: Any,
     ) -> ds.Scanner:
+        if self._is_shut:
+            return _Files.scanner(self._unfenced(), columns, filter, **options)
         refuse_a_fork()
         renew_keys()
         if isinstance(given := options.get("fragment_scan_options"), ds.ParquetFragmentScanOptions):
@@ -220,21 +225,32 @@ class _Files(_Unsliced, ds.FileSystemDataset):  # type: ignore[misc]
         if self._names_floats(expression):
             return self.in_memory(self.to_table(filter=expression))
         filtered = super().filter(expression)
-        filtered._origin = self, expression
+        filtered._origin, filtered._is_shut = (self, expression), self._is_shut
         return filtered
+
+    def _unfenced(self) -> ds.Dataset:
+        return self._origin[0]._unfenced().filter(self._origin[1]) if self._origin else self
+
+    def _scanner_options(self, options: dict[str, Any]) -> Any:
+        """pyarrow calls this before it scans with no call of scanner, as for a join. A shut dataset then takes its rows into memory."""
+        if self._is_shut:
+            _Plain.__init__(self, [in_memory(self.to_table(), self.format)], self.schema, self.format, UNUSED)
+            self._is_shut = False
+        return super()._scanner_options(options)
 
     def fenced(self, expression: ds.Expression, outside: Sequence[ds.Expression]) -> ds.Dataset:
         """Is filter, for a dataset that fails if it is scanned without that, as pyarrow's UnionDataset would scan it.
 
         It has a missing file for each kind of row that is left out, which the filter keeps a scan from opening.
+        If the filter cannot do that for every kind, the dataset is shut.
         """
         if self._origin:
             return self._origin[0].fenced(self._origin[1] & expression, [*self._outside, *outside])
         fences = [self.format.make_fragment(_FENCE, UNUSED, partition_expression=rows) for rows in outside]
-        fences = [f for f in fences if not list(_Plain([f], self.schema, self.format).get_fragments(expression))]
         if not fences or self._names_floats(expression):
             return self.filter(expression)
         whole = type(self).__new__(type(self))
+        whole._is_shut = bool(list(_Plain(fences, self.schema, self.format).get_fragments(expression)))
         _Plain.__init__(whole, [*fences, *self.get_fragments()], self.schema, self.format, self.filesystem)
         filtered = whole.filter(expression)
         filtered._origin, filtered._outside = (self, expression), outside
@@ -248,7 +264,7 @@ class _Files(_Unsliced, ds.FileSystemDataset):  # type: ignore[misc]
         """pyarrow's own checks the schema, but would leave out this class."""
         checked = super().replace_schema(schema)
         if self._origin:
-            return self._origin[0].replace_schema(schema).filter(self._origin[1])
+            return self._origin[0].replace_schema(schema).fenced(self._origin[1], self._outside)
         return type(self)(list(checked.get_fragments()), schema, self.format, self.filesystem)
 
     def __reduce__(self) -> tuple[Any, ...]:

@@ -79,8 +79,10 @@ def _outside(
 ) -> Iterator[pc.Expression]:
     """Yields each way in which a row can lie beyond one end."""
     alike = pc.scalar(True)
-    for column, value in zip(map(pc.field, names), values, strict=False):
-        yield from (alike & is_beyond(column, value), alike & column.is_null())
+    for place, (column, value) in enumerate(zip(map(pc.field, names), values, strict=False)):
+        yield alike & is_beyond(column, value)
+        if place == 0 or is_beyond is operator.gt:
+            yield alike & column.is_null()
         alike &= column == value
 
 

@@ -243,14 +243,19 @@ def test_pyarrows_union_cannot_forget_a_where(client: tamp.Client, ends: dict[st
                     print(where, wanted, ds.UnionDataset(dataset.schema, [dataset]).to_table(filter=wanted))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pyarrow's UnionDataset drops its children's filters")
-def test_known_bug_pyarrows_union_forgets_a_long_where_if_it_filters_the_same_column(
-    client: tamp.Client, table: str
-) -> None:
+@pytest.mark.parametrize("where", [f"v IN {tuple(range(0, 100, 2))}", "u = x'6162'"], ids=["long", "bytes"])
+def test_pyarrows_union_cannot_forget_a_where_by_filtering_the_same_column(client: tamp.Client, where: str) -> None:
+    table, rows = f"shut_{where[0]}", pa.table(of([98, 99]) | {"u": pa.array([b"ab", b"cd"], pa.binary(2))})
+    own = (ds.field("v") > 90) & ds.field("u").is_valid()
     client.create_table(table, KEYS, sort_by=["k"])
-    client.append(table, of([98, 99]))
-    with client.snapshot(table, where=f"v IN {tuple(range(0, 100, 2))}") as snapshot:
-        assert ds.UnionDataset(snapshot.schema, [snapshot.dataset()]).count_rows(filter=ds.field("v") > 90) == 1
+    client.append(table, rows)
+    with client.snapshot(table, where=where, min_key=0) as snapshot:
+        whole = snapshot.dataset()
+        for dataset in whole.replace_schema(whole.schema), whole.filter(ds.field("k") > 0), whole:
+            with pytest.raises(OSError, match="tamp.union"):
+                ds.UnionDataset(snapshot.schema, [dataset]).count_rows(filter=own)
+            assert dataset.count_rows(filter=own) == len(dataset.head(5)) == len(dataset.sort_by("k").to_table()) == 1
+            assert ds.Scanner.from_dataset(dataset).to_table() == dataset.to_table() == rows[:1]
 
 
 def replay_as_minus_one(command: Command, table: str, folder: Path, *, is_widened: bool) -> str:
@@ -269,9 +274,11 @@ def test_a_negative_number_is_no_replay_of_an_unsigned_one(table: str, command: 
     assert "cannot tell" in replay_as_minus_one(command, table, tmp_path, is_widened=False)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stored digests have a number's bits, and not its type")
-def test_known_bug_minus_one_passes_for_an_unsigned_number(table: str, command: Command, tmp_path: Path) -> None:
-    assert replay_as_minus_one(command, table, tmp_path, is_widened=True).startswith("failed")
+def test_nor_is_it_once_the_column_has_widened(table: str, command: Command, tmp_path: Path) -> None:
+    assert "cannot tell" in replay_as_minus_one(command, table, tmp_path, is_widened=True)
+    first, again = (command("put", table, str(tmp_path / "rows"), "--producer=p", "--sequence=3") for _ in range(2))
+    assert "Committed" in first
+    assert not again.startswith("failed")
 
 
 def test_a_snapshot_of_nulls_can_be_filtered_by_floats(client: tamp.Client, table: str) -> None:
