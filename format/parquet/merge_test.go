@@ -23,7 +23,7 @@ import (
 )
 
 type sample struct {
-	Name  *string  `parquet:"name,optional,dict"`
+	Name  *string  `parquet:"name,enum,dict"` // Unlike a string, it may have any bytes.
 	Level *float64 `parquet:"level,optional"`
 	Time  uint32   `parquet:"time"`
 	ID    int64    `parquet:"id,delta"`

@@ -137,6 +137,7 @@ func (c *codec) newPass(ctx context.Context, s *schema, runs [][]*input) (*pass,
 	for _, leaf := range s.leaves {
 		c := &passColumn{hasher: newHasher(leaf), writer: &p.writer}
 		c.plan = column.Plan{Leaf: &leaf.stored, Categories: leaf.categories, ReadAsDictionary: leaf.isCategorical(), OnlyCodes: leaf.isPolarsCategorical(), Portable: portable}
+		c.plan.IsUTF8 = leaf.isText()
 		c.cursors = slices.Repeat([]cursor{{leaf: leaf}}, len(runs))
 		p.columns = append(p.columns, c)
 	}

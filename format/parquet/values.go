@@ -28,6 +28,49 @@ func (p *pass) checkValues(in *input) error {
 	return nil
 }
 
+func (n *node) isText() bool { return n.kind.Logical == "STRING" || n.kind.Logical == "JSON" }
+
+// checkMixedText follows a merge. If that has put text which is not UTF-8 beside a sound file's rows, it blames a file of the
+// rarer kind, so that the others can merge.
+func (j *job) checkMixedText(merged *pass) error {
+	if !slices.ContainsFunc(merged.columns, func(c *passColumn) bool { return c.leaf.isText() && !c.plan.IsUTF8 }) {
+		return nil
+	}
+	p := &pass{ctx: j.ctx, progress: j.task.Progress, maxItems: merged.maxItems}
+	var sound, unsound []*input
+	var path string
+	for _, in := range j.inputs {
+		found := false
+		for _, leaf := range in.leaves {
+			if found || !leaf.isText() {
+				continue
+			}
+			if err := p.visit(in, leaf, func(v *column.Vector) { found = found || hasOtherText(v) }); err != nil {
+				return err
+			}
+			if found {
+				unsound, path = append(unsound, in), leaf.path
+			}
+		}
+		if !found {
+			sound = append(sound, in)
+		}
+	}
+	if len(sound) == 0 || len(unsound) == 0 {
+		return nil
+	}
+	odd, whose := unsound[len(unsound)-1], "its"
+	if len(sound) < len(unsound) {
+		odd, whose = sound[0], "its neighbours'"
+	}
+	return odd.blame(unfit("%s column %q has text that is not UTF-8, and DuckDB and polars could not read the sound rows that a merge would put beside it; "+
+		`find it with "tamp verify --contents", and delete those rows or replace their cell`, whose, path))
+}
+
+func hasOtherText(v *column.Vector) bool {
+	return slices.ContainsFunc(v.Texts, func(t *column.Text) bool { return !utf8.Valid(t.Data) })
+}
+
 // faultOf returns no test for a leaf whose type allows all that can be stored.
 func faultOf(leaf *node) (fault string, isIn func(*column.Vector) bool) {
 	if precision, _ := leaf.kind.Decimal(); precision > 0 {
@@ -38,10 +81,8 @@ func faultOf(leaf *node) (fault string, isIn func(*column.Vector) bool) {
 				slices.ContainsFunc(v.Texts, func(t *column.Text) bool { return setTwosComplement(&n, t.Data).CmpAbs(limit) >= 0 })
 		}
 	}
-	if leaf.kind.Logical != "STRING" && leaf.kind.Logical != "JSON" {
+	if !leaf.isText() {
 		return "", nil
 	}
-	return "text that is not UTF-8, which DuckDB and polars cannot read; convert it, or store it as bytes", func(v *column.Vector) bool {
-		return slices.ContainsFunc(v.Texts, func(t *column.Text) bool { return !utf8.Valid(t.Data) })
-	}
+	return "text that is not UTF-8, which DuckDB and polars cannot read; convert it, or store it as bytes", hasOtherText
 }

@@ -10,5 +10,6 @@
 
 **Test.** `test_values_that_would_change_are_refused` and `test_a_put_refuses_values_that_their_type_does_not_allow`.
 
-**Still open.** A file that was imported, or stored earlier, is merged with sound ones (`TestKnownBugStoredTextThatIsNotUTF8IsMergedWithSoundRows`).
-Setting aside such a file, if it has no seal, worked, and was undone. It missed sealed files, cost every other a second decoding, and would stop cells that merge today, as it did in `TestAMergeIsAStableSortThatHonoursCuts`.
+**Stored files.** One that was imported, or stored earlier, was still merged with sound ones. A first try decoded every file with no seal twice, missed sealed ones, and stopped cells in which all files are alike.
+Now a merge checks the text as it writes it, once for each page or entry of a dictionary. Only if that fails does it read its inputs again, and it sets one aside only if some are sound (`TestStoredTextThatIsNotUTF8IsNotMergedWithSoundRows`).
+Rows that a deletion takes are not written, so they can still be deleted.

@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
+	"unicode/utf8"
 
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 	footer "github.com/parquet-go/parquet-go/format"
@@ -38,6 +39,8 @@ type Plan struct {
 	DictionaryRoom int
 	// Portable keeps to the codecs and encodings that all of Iceberg's engines read.
 	Portable bool
+	// IsUTF8 says that the column's texts should be. The Writer clears it at one that is not.
+	IsUTF8 bool
 
 	// encoding begins each chunk, and fallback follows a dictionary that is full. They are set once decided is.
 	encoding, fallback footer.Encoding
@@ -215,11 +218,18 @@ func (w *Writer) addTexts(texts []*Text) {
 	}
 	w.data = data
 	w.statistics.addTexts(data, w.offsets[first-1:])
+	w.plan.IsUTF8 = w.plan.IsUTF8 && areUTF8(data, w.offsets[first-1:])
 	if w.hasFilter() {
 		for _, text := range texts {
 			w.hashes = append(w.hashes, text.Hash)
 		}
 	}
+}
+
+// areUTF8 takes the texts that lie between some offsets.
+func areUTF8(data []byte, offsets []uint32) bool {
+	end := offsets[len(offsets)-1]
+	return utf8.Valid(data[offsets[0]:end]) && !slices.ContainsFunc(offsets, func(at uint32) bool { return at < end && !utf8.RuneStart(data[at]) })
 }
 
 // boundCodedTexts compares each entry of the dictionary that the page has once, however often it has it.
@@ -235,6 +245,7 @@ func (w *Writer) boundCodedTexts() {
 	for code, inPage := range seen {
 		if inPage != 0 {
 			w.statistics.addText(w.dictionary.text(code))
+			w.plan.IsUTF8 = w.plan.IsUTF8 && utf8.Valid(w.dictionary.text(code))
 		}
 	}
 }
