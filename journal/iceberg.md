@@ -50,7 +50,7 @@ Trino 434 reads the Zstandard frames of Tamp's merges exactly. The others gave w
 | pyiceberg | Misses nulls in dictionaries | Refuses categories |
 | pyiceberg | Takes a null list or map of structs as empty | Refuses such a column if it may be null |
 | pyiceberg | Sends an overwrite that matches no row as an append | Gives it a decoy to match |
-| pyiceberg | `!=` passes every row of a file that lacks the column, and no null of one that has it | A known issue |
+| pyiceberg | `!=` passes every row of a file that lacks the column, and no null of one that has it | Shows it [a stand-in](stand-ins.md) |
 
 **Half nulls.** Leaving out such a chunk's statistics would also work. It was rejected: Python's writer, Go's and every old file would have to change, for one release of one reader.
 The source of 0.8 has the fix, but one of its dependencies could not be had, so it is untested. The tests run 0.7 under another `User-Agent`.

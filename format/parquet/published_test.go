@@ -9,7 +9,7 @@ import (
 	pq "github.com/parquet-go/parquet-go"
 
 	"github.com/quarrystone/tamp/format/parquet"
-	"github.com/quarrystone/tamp/internal/proof/known"
+	"github.com/quarrystone/tamp/internal/proof/fakes/memstore"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
@@ -40,6 +40,7 @@ func TestAPublishedTableGetsOnlyCodecsAndEncodingsThatAllEnginesRead(t *testing.
 		if err := check(tb.store.Object(tb.runs[0].Files[0].Path)); !errors.Is(err, worker.ErrUnfit) {
 			t.Errorf("%s: of a file from before, publishing says %v", name, err)
 		}
+		wantSoundCopy(t, tb.spec, bytes.NewReader(tb.store.Object(tb.runs[0].Files[0].Path)))
 		if err := errors.Join(check(tb.store.Object(tb.runs[1].Files[0].Path)), check(tb.merge(t, 1)[0])); err != nil {
 			t.Errorf("%s: %v", name, err)
 		}
@@ -88,11 +89,29 @@ func TestPublishingFindsAnOlderHalfNullFile(t *testing.T) {
 	}
 }
 
-func TestKnownBugAPublishedTableTakesAWritersOwnHalfNullFile(t *testing.T) {
+func TestEnginesGetASoundCopyOfAWritersOwnHalfNullFile(t *testing.T) {
 	spec, file := halfNullFile(t)
-	var wrong error
-	if _, _, err := parquet.Describe(spec, file, file.Size()); err == nil {
-		wrong = errors.New("a file that iceberg-go 0.7 would misread is taken")
+	if _, _, err := parquet.Describe(spec, file, file.Size()); err != nil {
+		t.Fatal(err)
 	}
-	known.Bug(t, wrong)
+	wantSoundCopy(t, spec, file)
+}
+
+func wantSoundCopy(t *testing.T, spec *tampv1.TableSpec, file *bytes.Reader) {
+	t.Helper()
+	store := memstore.New()
+	w, err := parquet.NewWriter(spec, worker.NewTask(&tampv1.Lease{Table: spec}, store, nil))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := w.CheckForEngines(file, file.Size()); !errors.Is(err, worker.ErrUnfit) {
+		t.Errorf("the file passes: %v", err)
+	}
+	if _, err := w.CopyForEngines(t.Context(), "copy", file, file.Size()); err != nil {
+		t.Fatal(err)
+	}
+	copied := bytes.NewReader(store.Object("copy"))
+	if err := parquet.CheckPublished(t.Context(), spec, copied, copied.Size()); err != nil {
+		t.Error(err)
+	}
 }

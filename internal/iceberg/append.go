@@ -198,7 +198,7 @@ func convertFile(ctx context.Context, bucket manifests.Bucket, task *worker.Task
 		return nil, err
 	}
 	runs, err := writeRuns(ctx, task, copied, file, name)
-	if err == nil || ctx.Err() != nil || errors.As(err, new(*worker.StoreDownError)) || errors.As(err, new(*worker.ScratchError)) {
+	if err == nil || isPassing(ctx, err) {
 		return runs, err
 	}
 	return nil, fmt.Errorf("%w: %q: %w", manifests.ErrRefused, file.Path, err)

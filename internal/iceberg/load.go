@@ -35,7 +35,9 @@ type view struct {
 	cursor   string
 	shape    *metadata.Shape
 	bucket   manifests.Bucket
-	snapshot *manifests.Snapshot
+	standIns *manifests.StandIns
+	// snapshot has the table's own files, and shown has those that engines get.
+	snapshot, shown *manifests.Snapshot
 	// storeChecked is when the store was last known to have its manifests.
 	storeChecked time.Time
 }
@@ -118,6 +120,10 @@ func (s *Server) follow(ctx context.Context, c *caller, t *table, found *tampv1.
 	if err == nil {
 		next.snapshot, err = builder.Finish(ctx, base, next.began)
 	}
+	if err == nil {
+		next.standIns = old.standIns.In(next.edition, next.shape)
+		next.shown, err = s.show(ctx, next, next.snapshot)
+	}
 	return next, err
 }
 
@@ -144,7 +150,7 @@ func (s *Server) begin(ctx context.Context, next, old *view, head *tampv1.Listin
 	case next.began.Sub(old.storeChecked) < storeCheckInterval:
 		next.storeChecked = old.storeChecked
 	default:
-		if _, err = next.bucket.Stat(ctx, old.snapshot.ListPath); errors.Is(err, fs.ErrNotExist) {
+		if _, err = next.bucket.Stat(ctx, old.shown.ListPath); errors.Is(err, fs.ErrNotExist) {
 			return manifests.ErrLost
 		}
 	}
@@ -165,19 +171,19 @@ type answer struct {
 // answerWith also stores the metadata, since some engines read it from there. That never has a decoy.
 func (t *table) answerWith(ctx context.Context, tags []metadata.Snapshot, decoy bool) ([]byte, error) {
 	v, last := t.view, &t.answers[min(len(tags), 1)]
-	if last.snapshot != v.snapshot || last.shape != v.shape || last.edition != v.edition || !slices.Equal(last.tags, tags) {
-		path, described := v.edition.Path(metadata.UUID(v.table)+".metadata.json"), v.describe(v.snapshot.Snapshot, tags)
+	if last.snapshot != v.shown || last.shape != v.shape || last.edition != v.edition || !slices.Equal(last.tags, tags) {
+		path, described := v.edition.Path(metadata.UUID(v.table)+".metadata.json"), v.describe(v.shown.Snapshot, tags)
 		if err := v.bucket.Write(ctx, path, described); err != nil {
 			return nil, err
 		}
-		*last = answer{snapshot: v.snapshot, shape: v.shape, edition: v.edition, tags: tags, location: v.bucket.Address(path)}
+		*last = answer{snapshot: v.shown, shape: v.shape, edition: v.edition, tags: tags, location: v.bucket.Address(path)}
 		last.body = v.body(last.location, described)
 	}
 	if !decoy {
 		return last.body, nil
 	}
 	if last.withDecoy == nil {
-		shown, err := v.bucket.WithDecoy(ctx, v.edition, v.shape, v.snapshot)
+		shown, err := v.bucket.WithDecoy(ctx, v.edition, v.shape, v.shown)
 		if err != nil {
 			return nil, err
 		}

@@ -28,6 +28,8 @@ const (
 	maxBodyBytes   = 8 << 20
 	// So many staged files are copied and sorted at once.
 	maxConversions = 64
+	// So many stand-ins are made at once.
+	maxCopies = 16
 )
 
 type object = metadata.Object
@@ -55,9 +57,9 @@ type Server struct {
 	callers callers
 	tables  tables
 	cache   *manifests.Cache
-	// Appends share these.
-	budget     worker.Budget
-	converting turn
+	// Appends and stand-ins share the memory, and each has its turns.
+	budget              worker.Budget
+	converting, copying turn
 }
 
 // A request is one that has been let in.
@@ -72,7 +74,7 @@ type request struct {
 // New returns a server, which must be closed.
 func New(config Config) *Server {
 	s := &Server{config: config, callers: callers{config: config}, cache: manifests.NewCache(config.CacheBytes)}
-	s.budget, s.converting = worker.NewBudget(config.AppendBytes), make(turn, maxConversions)
+	s.budget, s.converting, s.copying = worker.NewBudget(config.AppendBytes), make(turn, maxConversions), make(turn, maxCopies)
 	const namespace = "/v1/{prefix}/namespaces/{namespace}"
 	const table = namespace + "/tables/{table}"
 	var endpoints []string

@@ -73,7 +73,14 @@ func (s *Server) tagsOf(ctx context.Context, c *caller, t *table) (snapshots []m
 			}
 		}
 		if parsed, err := backup.ParseID(id); g.snapshot != nil && err == nil {
-			snapshot := g.snapshot.Snapshot
+			shown, err := s.show(ctx, v, g.snapshot)
+			if errors.Is(err, manifests.ErrLost) {
+				delete(t.tags, id)
+				continue
+			} else if err != nil {
+				return nil, err
+			}
+			snapshot := shown.Snapshot
 			snapshot.Tag, snapshot.UnixMs = id, parsed.Time().UnixMilli()
 			snapshots = append(snapshots, snapshot)
 		}

@@ -1,11 +1,15 @@
-# pyiceberg's `!=` passes files that lack the column (open)
+# pyiceberg's `!=` passed files that lack the column
 
-**Found** by a model, in a test of engines.
+**Found** by a model, in a test of engines. polars failed on a filter by a struct's field that a file lacked.
 
 **Cause.** For a missing column pyiceberg asks Python whether `None != 7`. For a stored null it asks Arrow. It does so on any Iceberg table.
 
 **Tried.** Metadata that would make it skip such a file. It ignores counts of nulls for `!=`. It also keeps a file whose partition on that column is null, by the identity, void, bucket and truncate transforms.
 
-**Why it is open.** Only a rewrite of every file at each new column is left. Until that ended, the catalog would have to refuse pyiceberg and polars the table, or hide the column that they had just added. That was not built.
+**Fix.** A load shows [a stand-in](../stand-ins.md) with every column in place of such a file.
 
-**Test.** `test_known_bug_pyicebergs_not_equal_passes_a_file_that_lacks_the_column` shows it.
+**Cost.** Each catalog reads each file's footer once for each schema, and a load waits for its copies.
+
+**Still open** in a table of over 10,000 files, or with over 1 GiB of such files: `TestKnownBugALargeTableGetsNoStandIns`.
+
+**Test.** `test_no_filter_passes_the_nulls_of_a_file_that_lacks_the_column`, `test_polars_filters_by_a_field_that_a_file_lacks`, `TestStandInsAreSharedUntilTheirEditionEnds`.

@@ -125,13 +125,24 @@ func (e *entry) bounds() (all []metadata.Bounds) {
 	return all
 }
 
-func (e *entry) address() string {
+func (e *entry) address() string { return string(e.atAddress().Bytes()) }
+
+func (e *entry) atAddress() *avro.Decoder {
 	const numbersBefore = 8
 	d := avro.Decoder{Rest: e.record}
 	for range numbersBefore {
 		d.Long()
 	}
-	return string(d.Bytes())
+	return &d
+}
+
+// moveTo makes it the entry of another file with the same rows.
+func (e *entry) moveTo(address string, bytes int64) {
+	d, bounds := e.atAddress(), e.record[e.boundsAt:]
+	out := avro.Encoder(slices.Clone(e.record[:len(e.record)-len(d.Rest)])).Text(address)
+	d.Bytes()
+	out = append(out, d.Rest[:len(d.Rest)-len(bounds)-len(avro.Encoder(nil).Long(e.bytes))]...).Long(bytes)
+	e.record, e.boundsAt, e.bytes = slices.Concat([]byte(out), bounds), len(out), bytes
 }
 
 func manifestHeader(shape *metadata.Shape, spec metadata.Spec) map[string]string {

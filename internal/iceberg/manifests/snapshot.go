@@ -25,7 +25,7 @@ import (
 // So many manifests are read or written at once.
 const parallelManifests = 64
 
-// A Snapshot is never changed. Later ones share its manifests.
+// A Snapshot's files never change. Later ones share its manifests.
 type Snapshot struct {
 	metadata.Snapshot
 	// ListPath is that of its manifest list.
@@ -33,6 +33,9 @@ type Snapshot struct {
 	// SharedUntil is the last time at which a request may be answered with it.
 	SharedUntil time.Time
 	manifests   []*manifest
+	// shown is what shownBy last made of it.
+	shownBy *StandIns
+	shown   *Snapshot
 }
 
 type manifest struct {
@@ -44,6 +47,8 @@ type manifest struct {
 	sharedUntil time.Time
 	// These are its record and its note in a list.
 	record, extent []byte
+	// passedBy has found no fault in its files.
+	passedBy *StandIns
 }
 
 var batches atomic.Int64

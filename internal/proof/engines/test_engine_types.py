@@ -12,16 +12,6 @@ import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from pyiceberg.expressions import NotEqualTo
-from pyiceberg.expressions.visitors import _InclusiveMetricsEvaluator
-from pyiceberg.io.pyarrow import ArrowScan, PyArrowFileIO
-from pyiceberg.manifest import DataFile, FileFormat
-from pyiceberg.partitioning import PartitionSpec
-from pyiceberg.schema import Schema
-from pyiceberg.table import FileScanTask
-from pyiceberg.table.metadata import new_table_metadata
-from pyiceberg.table.sorting import UNSORTED_SORT_ORDER
-from pyiceberg.types import LongType, NestedField
 from readers import (
     READERS,
     Filter,
@@ -35,6 +25,7 @@ from readers import (
     merge,
     publish,
     typed,
+    until,
 )
 
 import tamp
@@ -165,16 +156,16 @@ def test_iceberg_go_is_refused_the_tables_that_it_would_misread(name: str, monke
     check(name + "_required", filters, [by_go])
 
 
-def test_publishing_rewrites_older_half_null_files(name: str) -> None:
+@pytest.mark.parametrize("merging", ["on", "paused"])
+def test_older_half_null_files_are_read_rightly(name: str, merging: str) -> None:
     rows = rows_of(pa.int64(), [1, None])
     client.create_table(name, rows.schema, sort_by=["id"])
     client.append(name, rows)
-    cli("table", "alter", name, "--iceberg")
+    cli("table", "alter", name, "--iceberg", "--merging", merging)
     assert by_go(name, Filter("v", "=", 1), "main")
 
 
-@pytest.mark.xfail(strict=True, raises=pl.exceptions.PolarsError, reason="polars wants statistics of a missing field")
-def test_known_bug_polars_cannot_filter_by_a_field_that_a_file_lacks(name: str) -> None:
+def test_polars_filters_by_a_field_that_a_file_lacks(name: str) -> None:
     publish(name, pa.schema({"id": pa.int64()}))
     for window, place in enumerate([{"city": "a"}, {"city": "b", "zip": 2}]):
         client.append(name, pa.table({"id": [window], "place": [place]}), window=window)
@@ -184,19 +175,18 @@ def test_known_bug_polars_cannot_filter_by_a_field_that_a_file_lacks(name: str) 
     assert frame.filter(pl.col("place").struct.field("zip") == 2).collect().height == 1
 
 
-def test_known_bug_pyicebergs_not_equal_passes_a_file_that_lacks_the_column(tmp_path: Path) -> None:
-    """This uses nothing of Tamp's. Both files' counts say that the column is all null, and that does not help."""
-    schema = Schema(NestedField(1, "id", LongType()), NestedField(2, "v", LongType()))
-    rows, where, tasks = pa.table([[1, 2], [None, None]], schema=schema.as_arrow()), NotEqualTo("v", 7), []
-    for n, part in enumerate([rows[:1].select(["id"]), rows[1:]]):
-        pq.write_table(part, path := f"{tmp_path}/{n}.parquet")
-        counts = {"record_count": 1, "value_counts": {2: 1}, "null_value_counts": {2: 1}}
-        file = DataFile.from_args(file_path=path, file_format=FileFormat.PARQUET, **counts)
-        file.spec_id = 0
-        assert _InclusiveMetricsEvaluator(schema, where).eval(file)
-        tasks.append(FileScanTask(file))
-    table = new_table_metadata(schema, PartitionSpec(), UNSORTED_SORT_ORDER, str(tmp_path))
-    assert ArrowScan(table, PyArrowFileIO(), schema, where).to_table(tasks).to_pylist() == [{"id": 1, "v": None}]
+def test_no_filter_passes_the_nulls_of_a_file_that_lacks_the_column(name: str) -> None:
+    publish(name, pa.schema({"id": pa.int64()}), "--iceberg-tags", "100")
+    client.append(name, pa.table({"id": [1]}))
+    tag = cli("backup", "create").strip()
+    cases = {case: pa.array(values, kind) for case, (kind, values) in (LEAVES | NESTED).items()}
+    client.append(name, pa.table({"id": [2, 3, 4, 5], "v": [7, None, 8, 9]} | cases), window=1)
+    until(lambda: tag in catalog().load_table(("default", name)).refs())
+    check(name, [None, Filter("v", "!=", 7), Filter("v", "IS NULL")])
+    table = catalog().load_table(("default", name))
+    for where in ["v != 7", "NOT (v < 8)", "v != 7 OR id = 0"]:
+        assert sorted(table.scan(where).to_arrow()["id"].to_pylist()) == [4, 5]
+        assert table.scan(where).use_ref(tag).count() == 0
 
 
 def test_columns_that_come_and_go(name: str) -> None:
@@ -211,7 +201,7 @@ def test_columns_that_come_and_go(name: str) -> None:
     client.append(name, pa.table({"id": [3], "Odd name": pa.array([4], pa.int32()), "s": [{"b": "é"}], "new": [1.5]}))
     check(name, [None, Filter("new", "IS NULL"), Filter("Odd name", "=", 2)])
     unequal = [Filter("new", "!=", 2.5), Filter("new", "IS NOT NULL")]
-    check(name, unequal, READERS[3:])  # pyiceberg has its known bug, until the merge.
+    check(name, unequal)
     merge(name)
     check(name, [None, *unequal])
 

@@ -1,0 +1,84 @@
+package manifests
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/quarrystone/tamp/internal/proof/known"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A fakeCopier finds a fault in each file whose path ends with 1. A copy holds that path.
+type fakeCopier struct {
+	*model
+	checks, copies atomic.Int64
+}
+
+func (c *fakeCopier) Check(_ context.Context, file *tampv1.File) (Fault, error) {
+	if c.checks.Add(1); strings.HasSuffix(file.Path, "1") {
+		return LacksField, nil
+	}
+	return NoFault, nil
+}
+
+func (c *fakeCopier) Copy(_ context.Context, file *tampv1.File, path string) (*tampv1.File, error) {
+	c.copies.Add(1)
+	c.store.SetObject(path, []byte(file.Path))
+	return &tampv1.File{Path: path, Bytes: uint64(len(file.Path))}, nil
+}
+
+// show returns the files whose rows an engine would read.
+func (c *fakeCopier) show(standIns *StandIns) (paths []string, wrong error) {
+	c.Helper()
+	c.must(c.follow())
+	shown, err := standIns.Show(c.Context(), c.bucket, c, c.snapshot, c.now)
+	c.must(err)
+	c.must(c.bucket.Plan(c.Context(), Scan{Root: "root", Table: &tampv1.Table{Id: 1}, Shape: c.shape, Snapshot: shown.ID}, func(f File) error {
+		path := strings.TrimPrefix(f.Address, c.bucket.Address(""))
+		if original := c.store.Object(path); int64(len(original)) == f.Bytes {
+			path = string(original)
+		} else if strings.HasSuffix(path, "1") {
+			wrong = errors.New("an engine gets a file that it would misread")
+		}
+		paths = append(paths, path)
+		return nil
+	}))
+	return paths, wrong
+}
+
+func TestStandInsAreSharedUntilTheirEditionEnds(t *testing.T) {
+	c := &fakeCopier{model: newModel(t, 0)}
+	var standIns *StandIns
+	var wanted []string
+	for i := range 40 {
+		c.add(i, i)
+		wanted, standIns = append(wanted, c.runs[i].Files[0].Path), standIns.In(c.edition, c.shape)
+		got, wrong := c.show(standIns)
+		if c.must(wrong); !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(wanted))) {
+			t.Fatalf("an engine reads %v", got)
+		}
+		if i%2 == 1 {
+			c.pass(use / 4)
+		}
+	}
+	// Each copy serves at least four of these loads.
+	if c.checks.Load() != 40 || c.copies.Load() > 10+8+5+3 {
+		t.Errorf("40 files took %d checks and %d copies", c.checks.Load(), c.copies.Load())
+	}
+}
+
+func TestKnownBugALargeTableGetsNoStandIns(t *testing.T) {
+	for files, bytes := range map[int]uint64{1: MaxStandInBytes, MaxCheckedFiles + 1: 10} {
+		c := &fakeCopier{model: newModel(t, 0)}
+		for i := range files {
+			c.add(i, 0)
+		}
+		c.runs[0].Files[0].Bytes = bytes
+		_, wrong := c.show((*StandIns)(nil).In(c.edition, c.shape))
+		known.Bug(t, wrong)
+	}
+}

@@ -1,0 +1,19 @@
+# Stand-ins for files that an engine would misread
+
+**The problem.** Four faults of engines depend on how a sound file is stored. pyiceberg's `!=` passes every row of a file that lacks the column. polars fails on a struct's field that a file lacks.
+iceberg-go 0.7 skips half-null row groups. Trino cannot read Brotli. Writers and publishing keep most such files out, but every new column makes all older files lack it.
+
+| Option | Outcome |
+| --- | --- |
+| Say in the manifest that the column is all null | Tried, by counts and by null partitions. pyiceberg never prunes by `!=`. Pruning could not mend `v != 7 OR id = 0` in any case. |
+| A default for the column that compares as a null does | By pyiceberg's source, the same value fills the column, and only `None` fills it with nulls. |
+| A delete file that applies only under such a filter | By its source, a filter can only prune delete files, which adds rows. |
+| Have workers rewrite the table at each new column | The rewrite is itself a merge that changes the answer, so loads must be refused until it ends. A paused table, or a writer that stores its own narrower files, would make that for ever. A backup's files cannot be rewritten. Not built. |
+| **Have the catalog show a converted copy** | Chosen. It needs no worker and no role, changes no stored format, refuses nothing, and covers tags and all four faults. |
+
+**How.** A load reads the footer of each file that its process has not seen under this schema. A copy is written by a merge's code, into the edition's folder, and is shared and collected as a manifest is.
+The snapshot that names copies has its own id, so a plan in any process finds the same files. Every engine gets it, since the stored metadata has no `User-Agent`.
+A file that is missing, damaged or forbidden is shown as it is, so that it fails only the queries that read it.
+
+**The limits.** A load waits for this, and a copy is made again every 15 to 30 minutes while the table is read. Without limits, one new column would have the catalog copy terabytes that often.
+So a table of over 10,000 files, or one that needs over 1 GiB of copies, is shown as it is. To refuse it would take every large table from all engines after a new column, though the answers of most are right.
