@@ -117,7 +117,7 @@ func (c *backupDeleteCmd) end(ctx context.Context, out *console, vault backups, 
 		others, kind = len(catalog.ExportsOf(in.Uses))-len(gone.Exports), "other export"
 	}
 	if others == 0 {
-		err := c.delete(ctx, vault, in)
+		err := c.delete(ctx, vault, in, gone)
 		if err == nil {
 			fmt.Fprintf(out.stdout, "Deleted %s.\n", in.ID)
 		}
@@ -135,11 +135,22 @@ func (c *backupDeleteCmd) end(ctx context.Context, out *console, vault backups, 
 	return err
 }
 
-func (c *backupDeleteCmd) delete(ctx context.Context, vault backups, in backup.Info) error {
+func (c *backupDeleteCmd) delete(ctx context.Context, vault backups, in backup.Info, gone *tampv1.BackupUses) error {
 	if vault.conn == nil {
 		return advise(vault.DeleteAlone(ctx, in, c.request(in)))
 	}
 	ctx, cancel := vault.conn.Bound(ctx)
 	defer cancel()
-	return vault.conn.DeleteBackup(ctx, c.request(in))
+	// Uses that have names end by those, so that the request cannot take one that has begun meanwhile.
+	request := c.request(in)
+	if len(in.Uses.GetExports()) == 0 {
+		gone.Exports = nil
+	}
+	if gone.SizeVT() > 0 {
+		if err := vault.conn.KeepBackup(ctx, &tampv1.KeepBackupRequest{Id: request.Id, Uses: gone, End: true}); err != nil {
+			return err
+		}
+		request.Exported, request.Cloned = request.Exported && gone.Exports == nil, false
+	}
+	return vault.conn.DeleteBackup(ctx, request)
 }

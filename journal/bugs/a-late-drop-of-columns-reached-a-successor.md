@@ -11,3 +11,7 @@
 **Cost.** One more read for each such call.
 
 **Test.** `TestLateCopiesOfChangesLeaveASuccessorAlone`, `test_late_copies_of_every_request_leave_a_successor_alone`.
+
+**Earlier clients** still give no id. The door now refuses their drop if another table may have had the name: one that the shard remembers, or any that it has forgotten. Refusing every such drop would have stopped them in clusters where nothing can go wrong.
+A search of the other requests found four changes of `AlterTable` that took no id and cannot be undone: joining, resuming deleting, and ending an export or a restore. They have the same rule, and the end of an export always needs the id, since a later export may have begun. No released client sends those without it.
+The tests are `TestALateChangeWithNoIdLeavesASuccessorAlone` and `TestTheEndOfAnExportNeedsTheTablesId`.

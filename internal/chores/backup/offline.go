@@ -62,9 +62,14 @@ func (v *Vault) checkHeld(ctx context.Context, in Info) error {
 }
 
 // DeleteAlone ends a backup, with no cluster. Its files go once a cluster has taken the chain over.
+// The request's flags stand for all the uses that the caller saw.
 func (v *Vault) DeleteAlone(ctx context.Context, in Info, req *tampv1.DeleteBackupRequest) error {
 	if in.Chain != 0 {
-		return v.amend(ctx, in.Chain, Delete(in.ID, req))
+		step := Delete(in.ID, req)
+		if catalog.WhyKept(in.Uses, req) == "" {
+			step.Uses = &tampv1.BackupUses{Exports: in.Uses.GetExports(), Clones: in.Uses.GetClones()}
+		}
+		return v.amend(ctx, in.Chain, step)
 	}
 	if why := catalog.WhyKept(in.Uses, req); why != "" {
 		return errors.New("the backup " + why)

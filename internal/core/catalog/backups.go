@@ -103,10 +103,16 @@ func (c *Catalog) takeBackupStep(step *wire.BackupStep) *wire.Outcome {
 		if len(step.Uses.GetCopies()) > 0 && step.CopyUses != b.CopyUses {
 			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, LaterRestore)
 		}
-		for _, h := range b.Holds {
-			if step.Id == 0 || names(step, h) {
-				h.Uses = withoutUses(h.Uses, step.Uses)
-			}
+		named := slices.DeleteFunc(slices.Clone(b.Holds), func(h *wire.BackupHold) bool { return step.Id != 0 && !names(step, h) })
+		exports := 0
+		for _, h := range named {
+			exports += len(ExportsOf(h.Uses))
+		}
+		if step.Uses.GetExported() && exports > 1 && c.Level() >= wire.Level4 {
+			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, `this would end %d exports: give one backup's id, and in place of "exported" the "exports" that nothing reads`, exports)
+		}
+		for _, h := range named {
+			h.Uses = withoutUses(h.Uses, step.Uses)
 		}
 	default:
 		return c.advanceBackup(step)
@@ -185,7 +191,11 @@ func (c *Catalog) advanceBackup(step *wire.BackupStep) *wire.Outcome {
 			b.CopyUses++
 		}
 	case kind == wire.BackupStep_KIND_DELETE && (running || complete):
-		if why := WhyKept(h.Uses, step.Delete); why != "" {
+		why := WhyKept(h.Uses, step.Delete)
+		if c.Level() >= wire.Level4 {
+			why = cmp.Or(why, WhyShared(withoutUses(h.Uses, step.Uses)))
+		}
+		if why != "" {
 			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the backup %s", why)
 		}
 		if running {

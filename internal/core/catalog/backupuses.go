@@ -57,3 +57,16 @@ func WhyKept(uses *tampv1.BackupUses, req *tampv1.DeleteBackupRequest) string {
 	}
 	return ""
 }
+
+// WhyShared says which kind of use a backup has several of, or "". A request to delete it allows for one of a kind, since
+// whoever ends one may not know of another.
+func WhyShared(uses *tampv1.BackupUses) string {
+	const advice = `has %d %ss, and keeps the files of them all. End each that is over by itself, with KeepBackup, or this release's "tamp backup delete --%[2]s"`
+	switch {
+	case len(uses.GetExports()) > 1:
+		return fmt.Sprintf(advice, len(uses.GetExports()), "export")
+	case len(uses.GetClones()) > 1:
+		return fmt.Sprintf(advice, len(uses.GetClones()), "clone")
+	}
+	return ""
+}

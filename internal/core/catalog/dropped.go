@@ -61,11 +61,15 @@ func (d droppedIDs) forget(name string, id TableID) {
 	}
 }
 
+// DroppedID returns the id of the last dropped table of a name, or 0. Once a drop is forgotten its name is too, so it counts for every name.
+func (c *Catalog) DroppedID(name string) TableID {
+	return max(c.droppedIDs.last(name), c.forgottenTable)
+}
+
 // createUnlessDropped keeps a request that was made before a drop from taking effect after it.
 func (c *Catalog) createUnlessDropped(req *tampv1.CreateTableRequest) *wire.Outcome {
 	name := req.GetSpec().GetName()
-	// Once a drop is forgotten its name is too, so it counts as a drop of every name.
-	if id := max(c.droppedIDs.last(name), c.forgottenTable); req.DroppedId != nil && TableID(req.GetDroppedId()) != id && c.Table(name) == nil {
+	if id := c.DroppedID(name); req.DroppedId != nil && TableID(req.GetDroppedId()) != id && c.Table(name) == nil {
 		outcome := wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "to create table %q now, give %d as the id of the last one dropped", name, id)
 		outcome.Refusal.DroppedId = uint64(id)
 		outcome.NameDropped = c.droppedIDs.last(name) != 0

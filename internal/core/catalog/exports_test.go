@@ -1,33 +1,35 @@
 package catalog
 
 import (
-	"errors"
 	"testing"
 
-	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-func TestKnownBugABareRequestDeletesABackupWithTwoExports(t *testing.T) {
+func TestARequestThatNamesNoUseOfABackupEndsAtMostOne(t *testing.T) {
 	t.Parallel()
-	c := newBackedUp()
-	c.do(c.backUp()...)
-	for _, at := range []int64{1000, 2000} {
-		export := stepOf(wire.BackupStep_KIND_KEEP, 1)
-		export.GetBackup().Uses = &tampv1.BackupUses{Exported: true, Exports: []int64{at}}
-		c.do(export)
+	for name, uses := range map[string][2]*tampv1.BackupUses{
+		"exports": {{Exports: []int64{1000}}, {Exports: []int64{2000}}},
+		"clones":  {{Clones: []uint64{1}}, {Clones: []uint64{2}}},
+	} {
+		c := newBackedUp()
+		c.do(c.backUp()...)
+		take := func(kind wire.BackupStep_Kind, uses *tampv1.BackupUses) (refused bool) {
+			step := stepOf(kind, 1)
+			step.GetBackup().Uses, step.GetBackup().Delete = uses, &tampv1.DeleteBackupRequest{Exported: true, Cloned: true}
+			return c.do(step).GetRefusal() != nil
+		}
+		take(wire.BackupStep_KIND_KEEP, uses[0])
+		take(wire.BackupStep_KIND_KEEP, uses[1])
+		if name == "exports" && !take(wire.BackupStep_KIND_UNKEEP, &tampv1.BackupUses{Exported: true}) {
+			t.Error("KeepBackup ended two exports, and named neither")
+		}
+		if !take(wire.BackupStep_KIND_DELETE, nil) || len(c.Backups().GetHolds()) != 1 {
+			t.Errorf("a backup with two %s was deleted", name)
+		}
+		if take(wire.BackupStep_KIND_UNKEEP, uses[0]) || take(wire.BackupStep_KIND_DELETE, nil) || len(c.Backups().GetHolds()) != 0 {
+			t.Errorf("a backup stays for the last of its %s", name)
+		}
 	}
-	deletion := stepOf(wire.BackupStep_KIND_DELETE, 1)
-	c.do(deletion)
-	if holds := c.Backups().GetHolds(); len(holds) != 1 || len(ExportsOf(holds[0].GetUses())) != 2 {
-		t.Fatalf("after a deletion that allows for no export, the holds are %v", holds)
-	}
-	// This is what the fourth release's "tamp backup delete --exported" sends.
-	deletion.GetBackup().Delete = &tampv1.DeleteBackupRequest{Exported: true}
-	var wrong error
-	if c.do(deletion); len(c.Backups().GetHolds()) == 0 {
-		wrong = errors.New("a request that names no export ended both")
-	}
-	known.Bug(t, wrong)
 }

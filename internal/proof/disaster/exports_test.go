@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"strings"
 	"testing"
+	"time"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -27,6 +28,19 @@ func TestABackupStaysUntilEachOfItsExportsHasEnded(t *testing.T) {
 	r.wantFailure("--exported", "backup", "delete", id, "--export", listed.Exports[2])
 	r.wantRows("t", 1, "--backup", id)
 	r.wantOutput("Deleted", "backup", "delete", id, "--exported")
+}
+
+func TestTwoExportsThatGiveNoTimeDoNotEndTogether(t *testing.T) {
+	r := start(t, oneNode)
+	id := r.tamp("backup", "create")
+	for range 2 {
+		must(t, r.Client.KeepBackup(r.ctx, &tampv1.KeepBackupRequest{Id: id, Uses: &tampv1.BackupUses{Exported: true}}))
+		time.Sleep(time.Millisecond) // An export is named by its millisecond.
+	}
+	r.wantError(r.Client.DeleteBackup(r.ctx, &tampv1.DeleteBackupRequest{Id: id, Exported: true}), "has 2 exports")
+	var listed struct{ Exports []string }
+	must(t, json.Unmarshal([]byte(r.tamp("backup", "list", "--json")), &listed))
+	r.wantOutput("Deleted", "backup", "delete", id, "--export", listed.Exports[0], "--export", listed.Exports[1])
 }
 
 func TestAChainThatWasCopiedUnderAnotherRootIsRefused(t *testing.T) {

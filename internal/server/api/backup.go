@@ -100,6 +100,9 @@ func (s *Service) DeleteBackup(ctx context.Context, req *tampv1.DeleteBackupRequ
 	if err != nil {
 		return nil, badRequest(err)
 	}
+	if err := s.refuseShared(ctx, id, req); err != nil {
+		return nil, err
+	}
 	_, err = backup.Promise(ctx, s, backup.Delete(id, req))
 	return &tampv1.Backup{Id: req.GetId()}, err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -30,6 +31,9 @@ func (s *Service) KeepBackup(ctx context.Context, req *tampv1.KeepBackupRequest)
 	}
 	if err := s.refuseHandedOver(ctx, req); err != nil {
 		return nil, err
+	}
+	if req.Uses.Exported && len(req.Uses.Exports) == 0 && s.storesLevel4() {
+		req.Uses.Exports = backup.Export(time.Now()).Exports // Or it would share its mark with others.
 	}
 	hold, err := backup.Lend(ctx, chores.Machine{}, s, id, req.GetUses())
 	if errors.Is(err, backup.ErrNotHeld) {
@@ -59,6 +63,20 @@ func (s *Service) refuseHandedOver(ctx context.Context, req *tampv1.KeepBackupRe
 	}
 	return conflict(`table %q was exported, so an importer may delete its files. If none has it, end that with "tamp resume --deleting --exported". `+
 		`To do without that table, use a newer tamp, or give "minds_exports"`, exported.GetSpec().GetName())
+}
+
+// refuseShared does for clones what the catalog does from level 4.
+func (s *Service) refuseShared(ctx context.Context, id backup.ID, req *tampv1.DeleteBackupRequest) error {
+	if !req.Cloned || s.storesLevel4() {
+		return nil
+	}
+	held, err := s.ListHeldBackups(ctx, &tampv1.ListHeldBackupsRequest{})
+	for _, b := range held.GetBackups() {
+		if why := catalog.WhyShared(b.Uses); b.Id == id.String() && why != "" {
+			return conflict("the backup %s", why)
+		}
+	}
+	return err
 }
 
 // endUses leaves the use of a table that is being restored, since a use has only a name, and the request may be an earlier restore's.

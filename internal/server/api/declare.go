@@ -27,8 +27,9 @@ func (s *Service) alteration(ctx context.Context, req *tampv1.AlterTableRequest)
 	if denial != nil && (req.Id == 0 || req.FormatOptions == "" || !proto.Equal(req, declaration)) {
 		return nil, statusOfRefusal(denial)
 	}
+	unnamed := req.Id == 0 && cannotBeUndone(req)
 	// The limits come before anything is parsed.
-	if _, err := s.route(cmd); err != nil || req.FormatOptions == "" && req.Iceberg == nil {
+	if _, err := s.route(cmd); err != nil || req.FormatOptions == "" && req.Iceberg == nil && !unnamed {
 		return cmd, err
 	}
 	resp, err := s.GetTable(ctx, &tampv1.GetTableRequest{Table: req.Table})
@@ -36,6 +37,10 @@ func (s *Service) alteration(ctx context.Context, req *tampv1.AlterTableRequest)
 		return nil, err
 	}
 	table := resp.GetTable()
+	// The table's export may be a later one than the caller saw.
+	if unnamed && (resp.GetDroppedId() != 0 || table.GetExported() && turnsOff(req.Exported)) {
+		return nil, refuseUnnamed(table)
+	}
 	isCurrent := req.Id == 0 || table.GetId() == req.Id && table.GetRevision() == req.Revision
 	if denial != nil && !isCurrent {
 		return nil, refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the table was altered or replaced after this request was made: look at it again")
@@ -48,7 +53,7 @@ func (s *Service) alteration(ctx context.Context, req *tampv1.AlterTableRequest)
 		}
 		req.FormatOptions, req.Schema, cmd.Misfit = change.FormatOptions, change.Schema, change.Misfit
 	}
-	if req.Id == 0 && (change.FormatOptions != "" || req.Iceberg != nil) {
+	if req.Id == 0 && (change.FormatOptions != "" || req.Iceberg != nil || unnamed) {
 		req.Id, req.Revision = table.GetId(), table.GetRevision()
 	}
 	if err := cmp.Or(checkPublishedChange(table.GetSpec(), req), checkFoldedWindows(table, change.FormatOptions)); err != nil && isCurrent {
@@ -61,4 +66,16 @@ func (s *Service) alteration(ctx context.Context, req *tampv1.AlterTableRequest)
 		return nil, statusOfRefusal(denial)
 	}
 	return cmd, nil
+}
+
+func turnsOff(flag *bool) bool { return flag != nil && !*flag }
+
+// cannotBeUndone is for the changes that remove no rows. Those that do always need the table's id.
+func cannotBeUndone(req *tampv1.AlterTableRequest) bool {
+	return turnsOff(req.Exported) || turnsOff(req.DeletingPaused) || req.Restored || len(req.Joining.GetSteps()) > 0
+}
+
+func refuseUnnamed(table *tampv1.Table) error {
+	return conflict(`this cannot be undone, and may be a late copy of a request for an earlier table %q, or an earlier state of it: give the table's "id", which is %d, or upgrade the client`,
+		table.GetSpec().GetName(), table.GetId())
 }

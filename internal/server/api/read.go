@@ -44,7 +44,7 @@ func (s *Service) GetTable(ctx context.Context, req *tampv1.GetTableRequest) (re
 			var inDoubt bool
 			err := s.withTable(ctx, shard, req.Table, func(c *catalog.Catalog, t *catalog.Table) {
 				inDoubt = !c.MayTellSequences()
-				resp = &tampv1.GetTableResponse{Table: described.Add(t, t.Info()), Sequence: t.Sequence(req.Producer)}
+				resp = &tampv1.GetTableResponse{Table: described.Add(t, t.Info()), Sequence: t.Sequence(req.Producer), DroppedId: uint64(c.DroppedID(req.Table))}
 				if req.Sketch {
 					image = t.JobImage()
 				}

@@ -151,7 +151,8 @@ type BackupUses struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A manifest names them.
 	Exported bool `protobuf:"varint,1,opt,name=exported,proto3" json:"exported,omitempty"`
-	// From level 4: when each such export was made, in Unix ms, or 0 for those that did not say. Ending the last ends exported.
+	// From level 4: when each such export was made, in Unix ms, or 0 for those from before. Ending the last ends exported.
+	// A request that adds an export without one gets the present time, so each repeat of it counts as another.
 	Exports []int64 `protobuf:"varint,20,rep,packed,name=exports,proto3" json:"exports,omitempty"`
 	// The ids of the clusters that were cloned from it.
 	Clones []uint64 `protobuf:"fixed64,2,rep,packed,name=clones,proto3" json:"clones,omitempty"`
@@ -403,7 +404,7 @@ func (x *KeepBackupRequest) GetMindsExports() bool {
 type DeleteBackupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	// Delete it although it has a use of this kind.
+	// Delete it although it has a use of this kind. If it has several exports or clones, first end them by name, with KeepBackup.
 	Exported      bool `protobuf:"varint,2,opt,name=exported,proto3" json:"exported,omitempty"`
 	Cloned        bool `protobuf:"varint,3,opt,name=cloned,proto3" json:"cloned,omitempty"`
 	Copying       bool `protobuf:"varint,4,opt,name=copying,proto3" json:"copying,omitempty"`

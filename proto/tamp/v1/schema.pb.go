@@ -70,7 +70,7 @@ func (x *GetSchemaRequest) GetTable() string {
 type DeclareSchemaRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
-	// If the table has another id, the call is a conflict. 0 skips this check.
+	// If the table has another id, the call is a conflict. 0 skips this check, which a drop may not if another table may have had the name.
 	Id uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	// The rows' schema, as an Arrow IPC message. A field with ordered categories has them in its metadata "tamp.categories",
 	// each as its length, ";" and its bytes. Without that, its column stays untyped.

@@ -1041,8 +1041,10 @@ type GetTableResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table *Table                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	// 0 if the producer has committed nothing.
-	Sequence      uint64  `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Sketch        *Sketch `protobuf:"bytes,3,opt,name=sketch,proto3" json:"sketch,omitempty"`
+	Sequence uint64  `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Sketch   *Sketch `protobuf:"bytes,3,opt,name=sketch,proto3" json:"sketch,omitempty"`
+	// As in CreateTableRequest. If it is 0, no other table has had this name.
+	DroppedId     uint64 `protobuf:"varint,4,opt,name=dropped_id,json=droppedId,proto3" json:"dropped_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1096,6 +1098,13 @@ func (x *GetTableResponse) GetSketch() *Sketch {
 		return x.Sketch
 	}
 	return nil
+}
+
+func (x *GetTableResponse) GetDroppedId() uint64 {
+	if x != nil {
+		return x.DroppedId
+	}
+	return 0
 }
 
 type CreateTableRequest struct {
@@ -1170,7 +1179,8 @@ type AlterTableRequest struct {
 	MergingPaused  *bool                  `protobuf:"varint,3,opt,name=merging_paused,json=mergingPaused,proto3,oneof" json:"merging_paused,omitempty"`
 	DeletingPaused *bool                  `protobuf:"varint,4,opt,name=deleting_paused,json=deletingPaused,proto3,oneof" json:"deleting_paused,omitempty"`
 	// The table as the caller last saw it, so that a delayed retry cannot undo a later change. If it has
-	// moved on, the call is a conflict, unless the table is already as asked. An id of 0 skips this check.
+	// moved on, the call is a conflict, unless the table is already as asked. An id of 0 skips this check. That is refused for the end
+	// of an export, and if another table may have had the name, for joining, resuming deleting, and the end of a restore.
 	Id       uint64 `protobuf:"varint,5,opt,name=id,proto3" json:"id,omitempty"`
 	Revision uint64 `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Replaces the table's, such as to declare a new column. Files already committed must stay readable with it.
@@ -2616,11 +2626,13 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x06sketch\x18\x03 \x01(\bR\x06sketch\x12\"\n" +
 	"\n" +
 	"first_cell\x18\x04 \x01(\x04H\x00R\tfirstCell\x88\x01\x01B\r\n" +
-	"\v_first_cell\"}\n" +
+	"\v_first_cell\"\x9c\x01\n" +
 	"\x10GetTableResponse\x12$\n" +
 	"\x05table\x18\x01 \x01(\v2\x0e.tamp.v1.TableR\x05table\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12'\n" +
-	"\x06sketch\x18\x03 \x01(\v2\x0f.tamp.v1.SketchR\x06sketch\"\x90\x01\n" +
+	"\x06sketch\x18\x03 \x01(\v2\x0f.tamp.v1.SketchR\x06sketch\x12\x1d\n" +
+	"\n" +
+	"dropped_id\x18\x04 \x01(\x04R\tdroppedId\"\x90\x01\n" +
 	"\x12CreateTableRequest\x12&\n" +
 	"\x04spec\x18\x01 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\"\n" +
 	"\n" +

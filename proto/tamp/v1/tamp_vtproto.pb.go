@@ -1017,6 +1017,11 @@ func (m *GetTableResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DroppedId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DroppedId))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Sketch != nil {
 		size, err := m.Sketch.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2840,6 +2845,9 @@ func (m *GetTableResponse) SizeVT() (n int) {
 	if m.Sketch != nil {
 		l = m.Sketch.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DroppedId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DroppedId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5724,6 +5732,25 @@ func (m *GetTableResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DroppedId", wireType)
+			}
+			m.DroppedId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DroppedId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
