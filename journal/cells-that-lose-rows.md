@@ -49,3 +49,25 @@ What the catalog can prove is that no window is longer than the shortest gap bet
 - **Weeks and months** are the only refusals that the fourth release lacked. They are needless for a table of days in which two years' rows all fall on one weekday, or on firsts. That is rarer than a table of weeks, and a refusal is the lesser fault.
 
 The proof assumes that a table's windows have one length, of a year at most. It misses the 25th hour of the day on which clocks go back. A declared length ends all guessing, and no longer needs a retention.
+
+## Rows before guesses
+
+The two tables above have equal windows, but need not have equal catalogs: a Parquet file's record has the bounds of its times. So the look of the windows is now the last evidence, and no longer the only one.
+
+| Evidence, best first | Verdict |
+| --- | --- |
+| A declared length. Months end on their firsts. | As it says |
+| The window before has rows on both sides of the start, in every column of times that it could go by | Refused, whatever its length |
+| All its rows are earlier, in every such column | Answered, with a doubt |
+| Every partition's windows within eight days are one unit of the calendar | Refused |
+| None | Answered, with a doubt |
+
+That settles a first day, six hours, other zones, hours that are all midnights and days that are a week apart, as `TestRowsTimesTellTablesWithTheSameWindowsApart` shows for both tables of each pair.
+Earlier rows still leave a doubt, since the windows may go by a column of integers.
+
+Files with no bounds of times, as in any other format, give the catalog nothing more, and the proof above stands. Two other designs were weighed for them.
+
+- **Never refuse on a guess.** No sound range would fail. But the manual promises to refuse 10:30 in a table of hours, and earlier clients show no doubt, so they would lose rows in silence.
+- **Add the doubted window.** No row would be left out, but a sound range would get rows that it did not ask for.
+
+So a right answer was kept before a needless refusal, which now names its remedy. The simulator's tables have no bounds, and seed 203000190 gave one only two midnights. Its model now expects that refusal, if a checked scan of the whole table shows nothing but midnights.

@@ -5,12 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 
-	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/format/sstable"
-	"github.com/quarrystone/tamp/internal/proof/known"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/tableops"
 )
@@ -84,20 +83,28 @@ func TestANewestWinsTableRefusesAnAppendOnlyFileThatRepeatsAKey(t *testing.T) {
 }
 
 // These are the requests of the first two releases' programs, which have both found the table empty.
-func TestKnownBugTwoUnnamedImportsOfFoldersBothAddRuns(t *testing.T) {
+func TestAnUnnamedImportHidesNoRowUnawares(t *testing.T) {
 	ctx, cluster := t.Context(), startCluster()
 	table := must(cluster.Client.CreateTable(ctx, &tampv1.TableSpec{Name: newName(), Format: sstable.Name}))
-	send := func(folder string) error {
-		file := &tampv1.File{Path: folder + table.Spec.Name, Bytes: 1, Rows: 1, MinKey: []byte("k"), MaxKey: []byte("k")}
-		_, err := cluster.Client.Import(ctx, &tampv1.ImportRequest{Table: table.Spec.Name, Id: table.Id, Runs: []*tampv1.Run{{Files: []*tampv1.File{file}}}})
+	send := func(folder, key string, checked *uint64) error {
+		file := &tampv1.File{Path: folder + table.Spec.Name, Bytes: 1, Rows: 1, MinKey: []byte(key), MaxKey: []byte(key)}
+		_, err := cluster.Client.Import(ctx, &tampv1.ImportRequest{Table: table.Spec.Name, Id: table.Id, CheckedRuns: checked, Runs: []*tampv1.Run{{Files: []*tampv1.File{file}}}})
 		return err
 	}
-	check(send("newer/"))
-	var wrong error
-	if err := send("older/"); !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_CONFLICT) {
-		check(err)
-		wrong = errors.New("the older folder's row hides the newer one's")
+	// Two folders have each key, and all are imported at once.
+	var programs sync.WaitGroup
+	errs := make([]error, 8)
+	for i := range errs {
+		programs.Go(func() { errs[i] = send(fmt.Sprint(i, "/"), fmt.Sprint(i/2), nil) })
 	}
+	programs.Wait()
+	for i := 0; i < len(errs); i += 2 {
+		if (errs[i] == nil) == (errs[i+1] == nil) {
+			t.Fatalf("two imports of one key gave %v", errs[i:i+2])
+		}
+		wantError(t, errors.Join(errs[i:i+2]...), "may hide rows")
+	}
+	check(send("meant/", "0", new(uint64(len(errs)/2))))
+	check(send("meant/", "0", nil))
 	must(cluster.Client.Import(ctx, &tampv1.ImportRequest{Table: table.Spec.Name, Id: table.Id, Undo: true}))
-	known.Bug(t, wrong)
 }

@@ -90,6 +90,12 @@ func (c Cluster) Restore(ctx context.Context, o RestoreOptions) (RestoreReport, 
 	case err != nil:
 		return RestoreReport{}, err
 	}
+	// The copy takes no deletion until now, so whoever made one in its source meanwhile could not repeat it there.
+	if later, err := askDeletions(r.conn).undoneBy(ctx, image); err != nil {
+		return RestoreReport{Undone: undone}, marked{ErrUnfinished, err}
+	} else if later != nil {
+		undone = later
+	}
 	return RestoreReport{Name: r.name, Source: r.source(), Was: image.Info(), Producers: producersOf(image), Undone: undone}, nil
 }
 

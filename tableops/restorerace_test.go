@@ -3,6 +3,7 @@ package tableops_test
 import (
 	"context"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/wire"
@@ -54,4 +55,19 @@ func TestTheEndOfASlowRestoreLeavesTheBackupOfALaterOneKept(t *testing.T) {
 		t.Errorf("the backup of the unfinished restore may expire: %v", held)
 	}
 	check(cluster.CancelRestore(ctx, options))
+}
+
+func TestARestoreNamesADeletionThatIsMadeWhileItCopies(t *testing.T) {
+	ctx, cluster, table := t.Context(), startCluster(), newName()
+	addRuns(cluster, table, "a", "b")
+	var once sync.Once
+	options := tableops.RestoreOptions{Table: table, As: newName(), Backup: must(cluster.Client.CreateBackup(ctx))}
+	options.Progress = func(tableops.Step, int, int) {
+		once.Do(func() {
+			must(cluster.Client.DeleteRows(ctx, &tampv1.DeleteRowsRequest{Table: table, Keys: []*tampv1.KeyRange{{MinKey: []byte("a"), MaxKey: []byte("a")}}}))
+		})
+	}
+	if undone := must(cluster.Restore(ctx, options)).Undone; len(undone.GetDeletions()) != 1 {
+		t.Errorf("the restore names %v", undone)
+	}
 }

@@ -13,6 +13,8 @@ With those left out, 2 of 150 fresh seeds of `TestAgeing` and `TestDownsampling`
 
 **A second try.** A model found that declaring 31 days for months ended both the refusal and the doubt. A length that is no tie now only bounds the doubt. And a deletion of rows from inside a window left that window alone, so the command and Python now list its cells first.
 
+**A new design.** The guess still refused sound ranges, and a declared 31 days refused 1 March. [The rows' own times now decide](../cells-that-lose-rows.md#rows-before-guesses), where files record them. What stays open is tables whose files do not.
+
 **Cost.** Such a listing passes over the cells around its start up to three times, and stops at the first two windows that clear it. If the eight days before do not settle it, it looks two years back.
 
 **Tests.** `TestARangeThatStartsInsideAWindowIsRefused`, `TestNoStartInsideAnUndeclaredWindowPassesInSilence`, `TestNoStartOfAnHourIsRefusedHoweverFewHaveRows`, `TestTheStartsOfJoinedWindowsShowNoLength`.

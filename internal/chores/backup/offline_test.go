@@ -54,6 +54,7 @@ func TestAnExportWithNoClusterBindsWhicheverGoesOn(t *testing.T) {
 				w.backUp()
 				w.deleteAllBut(id)
 				time.Sleep(aWhile)
+				w.promise(backup.Unkeep(id, &tampv1.BackupUses{Exports: w.find(id).Uses.GetExports()[:1]}))
 				w.wantBackup(id, files...)
 				w.deleteBackup(id)
 				w.wantAfterAWhile(deleted, files...)

@@ -54,7 +54,7 @@ func TestAStepOfAnEarlierAgeMovesNothing(t *testing.T) {
 func TestAnEarlierProgramCannotExportFoldedRows(t *testing.T) {
 	image := withOldRuns(t, "1, 2").Table("t").Image()
 	for _, knows := range []bool{false, true} {
-		if err := image.CheckRangeStart(&tampv1.ListFilesRequest{Sequences: true, CopiesJoining: knows}); (err == nil) != knows {
+		if _, err := image.JudgeListing(&tampv1.ListFilesRequest{Sequences: true, CopiesJoining: knows}); (err == nil) != knows {
 			t.Errorf("a program that copies the whole spec (%t) got %v", knows, err)
 		}
 	}

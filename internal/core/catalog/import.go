@@ -25,6 +25,9 @@ var (
 // UnknownImport names an unfinished import that began at level 1, which kept nothing by which to know the rest of it.
 const UnknownImport = "begun by an earlier release"
 
+// CheckAgain ends the refusal of an import that another has overtaken.
+const CheckAgain = "since this one was checked: check it again"
+
 // imports is a table's state that only imports give it.
 type imports struct {
 	importedRuns uint64
@@ -216,7 +219,7 @@ func (c *Catalog) judgeImportName(t *Table, req *tampv1.ImportRequest, present [
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
 			"table %q has an unfinished import of another name, %q: wait for its end, or repeat it if it was interrupted", req.GetTable(), t.importName)
 	case adds && t.overtook(req) && (t.importName == "" || t.importName != req.GetName()):
-		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "another import has added to table %q since this one was checked: check it again", req.GetTable())
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "another import has added to table %q %s", req.GetTable(), CheckAgain)
 	case adds && req.GetMore() && req.GetName() == "":
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST,
 			`an import of several requests needs a "name", which tells them from another import's: give one, or use a newer "tamp import"`)

@@ -261,7 +261,7 @@ func TestAListingThatCutsAJoinedCellIsOnlyForAReaderThatFiltersRows(t *testing.T
 			if image.cached.windowSeconds = tied; tied != 0 {
 				want = each.tied
 			}
-			if err := image.CheckRangeStart(each.filter); (err == nil) != (want == "") || !strings.Contains(fmt.Sprint(err), want) {
+			if _, err := image.JudgeListing(each.filter); (err == nil) != (want == "") || !strings.Contains(fmt.Sprint(err), want) {
 				t.Errorf("with tied windows of %d s, %v gets %v, and should get %q", tied, each.filter, err, want)
 			}
 		}
@@ -272,7 +272,7 @@ func TestJoinedDaysAreNotTakenForTheLengthOfLaterWindows(t *testing.T) {
 	t.Parallel()
 	c, table := withCells(t, 25, func(i int) Cell { return Cell{Window: someWeek + int64(i)*hourSeconds} }, daySeconds)
 	applyOne(c, table.Image().NextJoin(someWeek+daySeconds))
-	if err := table.Image().CheckRangeStart(&tampv1.ListFilesRequest{MinWindow: new(int64(someWeek + 25*hourSeconds))}); err != nil {
+	if _, err := table.Image().JudgeListing(&tampv1.ListFilesRequest{MinWindow: new(int64(someWeek + 25*hourSeconds))}); err != nil {
 		t.Error(err)
 	}
 }

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -11,8 +10,7 @@ import (
 )
 
 // If a table declares no length, all that its windows prove is that they are no longer than the shortest gap between two.
-// A start that this does not clear may be sound or not, and nothing in the catalog can tell. It is refused if the
-// windows are units of the calendar, and otherwise answered with a doubt. See journal/cells-that-lose-rows.md.
+// A start that this does not clear may be sound or not. See journal/cells-that-lose-rows.md.
 
 // Two windows of a year fit in this.
 const undeclaredLookBack = 2 * 366 * daySeconds
@@ -23,19 +21,6 @@ type doubt struct {
 	// All that were seen, in order, and the shortest gap between two.
 	windows []int64
 	gap     int64
-}
-
-// DoubtOfRangeStart says which window a listing leaves out though it may have rows of the range, or returns "".
-func (im *Image) DoubtOfRangeStart(filter *tampv1.ListFilesRequest) string {
-	d := im.doubtOf(filter)
-	if d == nil {
-		return ""
-	}
-	if im.windowSeconds() != 0 {
-		return fmt.Sprintf("the windows of table %q are not all of its declared length, so the range may start inside window %d, whose rows are left out", im.spec.GetName(), d.before)
-	}
-	return fmt.Sprintf(`table %q does not say how long its windows are, so the range may start inside window %d, whose rows are left out. `+
-		`Start there, or give the length with "tamp table retain --window-length"`, im.spec.GetName(), d.before)
 }
 
 // doubtOf looks far back only if the nearby windows neither clear the start nor are short, and so many.
@@ -108,7 +93,7 @@ func (d *doubt) calendarLength() int64 {
 			return 0
 		}
 		weeks = weeks && (window-d.before)%weekSeconds == 0
-		months = months && time.Unix(window, 0).UTC().Day() == 1
+		months = months && startsMonth(window)
 	}
 	switch {
 	case weeks:

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -13,6 +15,9 @@ import (
 
 // A window is named by its start, so a range that starts inside one would leave out its later rows. Such a listing is
 // refused. To add the window instead would give other cells than were asked for, which a replacement then drops.
+//
+// Whether a start is inside a window is decided by the best evidence there is: the table's declared length, else the
+// times of that window's rows, and only without both, what the windows' starts look like.
 
 const (
 	minuteSeconds = 60
@@ -43,7 +48,9 @@ func (t *tableState) cellsAroundStart(filter *tampv1.ListFilesRequest) *tampv1.C
 	case !t.mayStartInside(filter):
 		return cellsOf(filter)
 	case t.windowSeconds() == 0:
-		return cellsFrom(filter, undeclaredLookBack)
+		cells := cellsFrom(filter, undeclaredLookBack)
+		cells.Partition, cells.MaxWindow = nil, nil
+		return cells
 	}
 	return t.cellsNearStart(filter)
 }
@@ -58,31 +65,84 @@ func cellsFrom(filter *tampv1.ListFilesRequest, lookBack int64) *tampv1.Cells {
 	return cells
 }
 
-// CheckRangeStart refuses a range of windows that starts inside one that has rows, or that cuts a joined cell unawares.
-func (im *Image) CheckRangeStart(filter *tampv1.ListFilesRequest) error {
+// JudgeListing refuses what its caller would misread, and otherwise is JudgeRangeStart.
+func (im *Image) JudgeListing(filter *tampv1.ListFilesRequest) (doubt string, _ error) {
 	if filter.GetSequences() && !filter.GetCopiesJoining() && im.spec.GetDownsampling() != nil {
-		return errors.New("the table is downsampled, and a copy of it by this program would not know which rows are folded: upgrade it")
+		return "", errors.New("the table is downsampled, and a copy of it by this program would not know which rows are folded: upgrade it")
 	}
 	if filter.GetSequences() && !filter.GetCopiesJoining() && strings.Contains(im.spec.GetSchema(), `"dropped":[`) {
-		return errors.New("the table has dropped columns, and a copy of it by this program would bring them back: upgrade it")
+		return "", errors.New("the table has dropped columns, and a copy of it by this program would bring them back: upgrade it")
 	}
 	if err := im.checkJoinedCells(filter); err != nil {
-		return err
+		return "", err
 	}
+	return im.JudgeRangeStart(filter)
+}
+
+// JudgeRangeStart refuses a range of windows that starts inside one that has rows. If it only may, the doubt names that window.
+func (im *Image) JudgeRangeStart(filter *tampv1.ListFilesRequest) (doubt string, _ error) {
 	if !im.mayStartInside(filter) {
-		return nil
+		return "", nil
 	}
-	start := filter.GetMinWindow()
+	start, d := filter.GetMinWindow(), im.doubtOf(filter)
 	before, length := im.windowBefore(start, im.cellsNearStart(filter))
-	if length == 0 || before <= start-length {
-		if d := im.doubtOf(filter); d != nil && !im.joinsToAtMost(d.gap) {
-			before, length = d.before, d.calendarLength()
+	seemsInside := length != 0 && before > start-length
+	if !seemsInside {
+		if d == nil {
+			return "", nil
 		}
+		before, length = d.before, d.calendarLength()
+		seemsInside = length != 0 && !im.joinsToAtMost(d.gap)
 	}
-	if length == 0 || before <= start-length {
-		return nil
+	if im.windowSeconds() != 0 {
+		switch {
+		case im.cached.windowSeconds == 0 && calendarEndsEarly(before, im.windowSeconds(), start):
+			if start-before > weekSeconds { // Months are known, and the days on which clocks change are not.
+				return "", nil
+			}
+		case seemsInside:
+			return "", startsInside(start, before, length)
+		}
+		return fmt.Sprintf("the windows of table %q are not all of its declared length, so the range may start inside window %d, whose rows are left out", im.spec.GetName(), before), nil
 	}
-	return startsInside(start, before, length)
+	const advice = `give the length with "tamp table retain --window-length"`
+	switch rows := im.rowTimesOf(filter.Partition, before, start); {
+	case seemsInside && !rows.allEarlier() && (rows.span() || im.allPartitionsFit(before, length)):
+		return "", fmt.Errorf("%w. If windows are shorter than that, %s", startsInside(start, before, length), advice)
+	case rows.span():
+		return "", fmt.Errorf("the min window, %d, is inside the window from %d, whose rows of later times would be left out: start there, and filter the rows by their time. "+
+			"If windows do not go by those times, %s", start, before, advice)
+	}
+	return fmt.Sprintf("table %q does not say how long its windows are, so the range may start inside window %d, whose rows are left out. Start there, or %s", im.spec.GetName(), before, advice), nil
+}
+
+// calendarEndsEarly reports whether a window of at most some length ends at a time because months differ, or the clocks went forward.
+func calendarEndsEarly(window, length, end int64) bool {
+	if end-window >= length || longestBeside(end-window) < length {
+		return false
+	}
+	if length < 28*daySeconds {
+		return window%daySeconds != 0
+	}
+	// The zone is that in which the window starts a month.
+	near := time.Unix(window+daySeconds, 0).UTC()
+	offset := time.Date(near.Year(), near.Month(), 1, 0, 0, 0, 0, time.UTC).Unix() - window
+	return slices.ContainsFunc([]int64{0, -hourSeconds, hourSeconds}, func(change int64) bool {
+		local := end + offset + change
+		return (change == 0 || offset != 0) && -daySeconds < offset && offset < daySeconds && local%daySeconds == 0 && startsMonth(local)
+	})
+}
+
+func startsMonth(midnight int64) bool { return time.Unix(midnight, 0).UTC().Day() == 1 }
+
+// allPartitionsFit reports whether nothing nearby in the table, in a range or outside it, shows that a window is shorter than it seems.
+func (im *Image) allPartitionsFit(window, length int64) bool {
+	fit, reach := true, length+nearbyWindows*daySeconds
+	im.runsIn(&tampv1.Cells{MinWindow: new(window - nearbyWindows*daySeconds), MaxWindow: new(window + reach)}, func(run *Run) bool {
+		fit = (run.Window-window)%length == 0 || length > weekSeconds && run.Window%daySeconds == 0 && startsMonth(run.Window)
+		return fit
+	})
+	return fit
 }
 
 func startsInside(start, before, length int64) error {

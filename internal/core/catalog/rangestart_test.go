@@ -44,6 +44,10 @@ func TestARangeThatStartsInsideAWindowIsRefused(t *testing.T) {
 		"a first day":                    {windows: []int64{0}, start: 12 * hour, inside: 0, doubted: true},
 		"months":                         {windows: []int64{-38 * day, -7 * day}, start: 20 * day, inside: -7 * day},
 		"months that are declared":       {retention: "window_seconds: 2678400", windows: []int64{-68 * day, -38 * day, -7 * day}, start: 7 * day, inside: -7 * day},
+		"the first of March":             {retention: "window_seconds: 2678400", windows: []int64{-7 * day, 24 * day}, start: 52 * day, inside: accepted},
+		"that of another zone":           {retention: "window_seconds: 2678400", windows: []int64{-7*day - hour, 24*day - hour}, start: 52*day - hour, inside: accepted},
+		"the 29th of January":            {retention: "window_seconds: 2678400", windows: []int64{-7 * day, 24 * day}, start: 21 * day, inside: -7 * day},
+		"the day after a short one":      {retention: "window_seconds: 86400", windows: []int64{-19 * hour, 5 * hour}, start: 28 * hour, inside: 5 * hour, doubted: true},
 		"days around a change of clocks": {retention: "window_seconds: 86400", windows: []int64{-43 * hour, -20 * hour, 4 * hour}, start: 12 * hour, inside: 4 * hour, doubted: true},
 		"declared days, a week apart":    {retention: "window_seconds: 86400", windows: []int64{-11 * day, -4 * day}, start: 0, inside: accepted},
 		"the start of a month":           {windows: []int64{-38 * day, -7 * day}, start: 24 * day, inside: accepted},
@@ -61,9 +65,9 @@ func TestARangeThatStartsInsideAWindowIsRefused(t *testing.T) {
 				applyLines(t, c, fmt.Sprintf(`alter_table {table: "t" id: 64 retention {seconds: 1 cutoff: 1 %s}}`, test.retention))
 			}
 			filter := &tampv1.ListFilesRequest{MinWindow: new(midnight + test.start)}
-			err := c.Table("t").ImageFor(filter).CheckRangeStart(filter)
+			doubt, err := c.Table("t").ImageFor(filter).JudgeListing(filter)
 			if test.doubted {
-				if doubt := c.Table("t").ImageFor(filter).DoubtOfRangeStart(filter); err != nil || !strings.Contains(doubt, fmt.Sprint(midnight+test.inside)) {
+				if err != nil || !strings.Contains(doubt, fmt.Sprint(midnight+test.inside)) {
 					t.Errorf("got %v, and the doubt %q", err, doubt)
 				}
 			} else if want := fmt.Sprint("inside the window from ", midnight+test.inside); test.inside != accepted && (err == nil || !strings.Contains(err.Error(), want)) {
@@ -93,8 +97,18 @@ func TestTheStartsOfJoinedWindowsShowNoLength(t *testing.T) {
 		applyLines(t, c, fmt.Sprintf(`commit {#%d@0 runs {window: %d file(%[1]d, a, 1, a, z)}}`, 2+i, midnight+i*joined))
 	}
 	hour := &tampv1.ListFilesRequest{MinWindow: new(int64(midnight + 2*joined + hourSeconds))}
-	if err := c.Table("t").ImageFor(hour).CheckRangeStart(hour); err != nil {
+	if _, err := c.Table("t").ImageFor(hour).JudgeListing(hour); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestAnotherPartitionShowsThatMidnightsAreHours(t *testing.T) {
+	const midnight = 1_799_366_400
+	c := withWindows(t, midnight, []int64{-daySeconds, 0})
+	applyLines(t, c, fmt.Sprintf(`commit {#4@0 runs {partition: "other" window: %d file(4, a, 1, a, z)}}`, midnight+20*hourSeconds))
+	filter := &tampv1.ListFilesRequest{Partition: new(""), MinWindow: new(int64(midnight + hourSeconds)), MaxWindow: new(int64(midnight + 2*hourSeconds))}
+	if doubt, err := c.Table("t").ImageFor(filter).JudgeListing(filter); err != nil || doubt == "" {
+		t.Errorf("got %q and %v", doubt, err)
 	}
 }
 
@@ -111,8 +125,7 @@ func monthlyGrid(months int) windowGrid {
 
 func judgeStart(c *Catalog, start int64) (doubt string, err error) {
 	filter := &tampv1.ListFilesRequest{MinWindow: &start}
-	image := c.Table("t").ImageFor(filter)
-	return image.DoubtOfRangeStart(filter), image.CheckRangeStart(filter)
+	return c.Table("t").ImageFor(filter).JudgeListing(filter)
 }
 
 // eachSparseTable calls visit with tables that have some of a grid's first 12 windows, and the numbers of those.
@@ -184,5 +197,19 @@ func TestKnownBugARangeMayStartInsideAWindowWhoseLengthNothingShows(t *testing.T
 func TestKnownBugDaysThatAreAllAWeekApartPassForWeeks(t *testing.T) {
 	const firstDay = 1_799_366_400
 	_, err := judgeStart(withWindows(t, firstDay, []int64{0, weekSeconds}), firstDay+daySeconds)
+	known.Bug(t, err)
+}
+
+// The hour's rows are in files that have the whole day's, and this reader does not say that it filters them.
+func TestKnownBugAfterAJoinAListingOfOneHourIsRefused(t *testing.T) {
+	const day = 1_799_366_400
+	c := New(0, 1, nil)
+	applyLines(t, c, `create_table {spec {name: "t" format: "f"}}`, fmt.Sprintf(
+		`import {table: "t" id: 64 joining {keys_decide_windows: true joined {seconds: 86400 before: %d}} runs {window: %d old(a)}}`, day+daySeconds, day+hourSeconds))
+	hour := &tampv1.ListFilesRequest{MinWindow: new(int64(day + hourSeconds)), MaxWindow: new(int64(day + hourSeconds))}
+	_, err := c.Table("t").ImageFor(hour).JudgeListing(hour)
+	if err != nil && !strings.Contains(err.Error(), "are joined in one cell") {
+		t.Fatal(err)
+	}
 	known.Bug(t, err)
 }

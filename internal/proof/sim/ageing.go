@@ -223,7 +223,7 @@ func (a *ager) Scan(_ context.Context, q ageing.Query) (*tampv1.Listing, []agein
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := update.CheckRangeStart(list); err != nil {
+	if _, err := update.JudgeListing(list); err != nil {
 		return nil, nil, ageing.RefusedError{Reason: err.Error()}
 	}
 	listing := &tampv1.Listing{Table: update.Info(), Runs: updated(a.runs, *update, list)}

@@ -74,6 +74,22 @@ func (s *Service) AlterTable(ctx context.Context, req *tampv1.AlterTableRequest)
 	if err := cmp.Or(checkAll(req.Drop, true), checkAll(req.Merge, false), checkAll(req.Remove.GetIn(), false)); err != nil {
 		return nil, badRequest(err)
 	}
+	doubt, err := s.judgeRangeStart(ctx, req.Table, req.Drop, func() (bool, error) {
+		now, err := s.GetTable(ctx, &tampv1.GetTableRequest{Table: req.Table})
+		return now.GetTable().GetRevision() > req.Revision, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	table, err := s.alter(ctx, req, cmd)
+	if err == nil && doubt != "" {
+		table = proto.CloneOf(table)
+		table.Doubt = doubt
+	}
+	return table, err
+}
+
+func (s *Service) alter(ctx context.Context, req *tampv1.AlterTableRequest, cmd *wire.Command) (*tampv1.Table, error) {
 	if err := s.checkRetention(ctx, req); err != nil {
 		return nil, err
 	}

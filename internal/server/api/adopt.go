@@ -25,6 +25,17 @@ import (
 
 // Import implements tampv1.TampServer.
 func (s *Service) Import(ctx context.Context, req *tampv1.ImportRequest) (*tampv1.ImportResponse, error) {
+	var last *uint64
+	for checked, incarnation := req.CheckedRuns, req.Incarnation; ; last, req.CheckedRuns, req.Incarnation = req.CheckedRuns, nil, incarnation {
+		// A check that was the door's own is repeated for as long as it finds something new.
+		resp, err := s.tryImport(ctx, req)
+		if checked != nil || last != nil && *last == req.GetCheckedRuns() || !strings.HasSuffix(status.Convert(err).Message(), catalog.CheckAgain) {
+			return resp, err
+		}
+	}
+}
+
+func (s *Service) tryImport(ctx context.Context, req *tampv1.ImportRequest) (*tampv1.ImportResponse, error) {
 	call, err := s.route(&wire.Command{Op: &wire.Command_Import{Import: req}})
 	if err != nil {
 		return nil, err
@@ -67,12 +78,25 @@ func (s *Service) performImport(ctx context.Context, req *tampv1.ImportRequest) 
 	return &tampv1.ImportResponse{Table: outcome.GetTable(), Present: outcome.GetPresent()}, err
 }
 
+func mayBeOldProgram(req *tampv1.ImportRequest) bool {
+	return req.CheckedRuns == nil && req.Borrowed == nil && req.Incarnation == 0
+}
+
 // guardOldProgram lets an early release's import of an export or a folder add only to a table that has imported nothing.
 // That program compares its runs with the table's, but does not say what it saw, so another import could get in between.
 func guardOldProgram(req *tampv1.ImportRequest, judged *tampv1.ImportResponse) error {
 	table := judged.GetTable()
 	mayHide := strings.HasPrefix(req.Name, "folder of ") && table.GetSpec().GetMergeRule() != tampv1.MergeRule_MERGE_RULE_APPEND_ONLY
-	if req.CheckedRuns != nil || req.Borrowed != nil || req.Incarnation != 0 || !mayHide && !rules.Borrows(req) {
+	switch {
+	case !mayBeOldProgram(req):
+		return nil
+	case mayHide || rules.Borrows(req):
+	case judged.Hiding != "":
+		return conflict(`%q may hide rows that table %q has imported before: use a newer "tamp import", or if that is meant, give "checked_runs" or a "name"`, judged.Hiding, req.Table)
+	case req.Name == "" && len(req.Runs) > 0 && table.GetSpec().GetMergeRule() != tampv1.MergeRule_MERGE_RULE_APPEND_ONLY:
+		req.CheckedRuns = new(table.GetImportedRuns()) // The door has compared them for it.
+		return nil
+	default:
 		return nil
 	}
 	req.CheckedRuns = new(uint64)
@@ -126,7 +150,12 @@ func (s *Service) judgeImportIn(ctx context.Context, req *tampv1.ImportRequest, 
 		method: tampv1.Tamp_Import_FullMethodName, request: req,
 		local: func(uint32) error {
 			var outcome *wire.Outcome
-			cmd, judge := &wire.Command{Op: &wire.Command_Import{Import: req}}, func(c *catalog.Catalog) { outcome = c.JudgeImport(req) }
+			var uncompared *catalog.Image
+			cmd, judge := &wire.Command{Op: &wire.Command_Import{Import: req}}, func(c *catalog.Catalog) {
+				if outcome = c.JudgeImport(req); outcome.GetTable().GetImportedRuns() > 0 && len(req.Runs) > 0 && req.Name == "" && mayBeOldProgram(req) {
+					uncompared = c.Table(req.Table).Image()
+				}
+			}
 			if shard != home {
 				cmd.Op = &wire.Command_ReservePaths{ReservePaths: catalog.Reservation(req)}
 				judge = func(c *catalog.Catalog) { outcome = c.JudgeOwnPaths(cmd.GetReservePaths()) }
@@ -136,6 +165,9 @@ func (s *Service) judgeImportIn(ctx context.Context, req *tampv1.ImportRequest, 
 				return statusOfRefusal(refusal)
 			}
 			resp = &tampv1.ImportResponse{Table: outcome.GetTable(), Present: outcome.GetPresent()}
+			if uncompared != nil {
+				resp.Hiding = uncompared.FirstHiding(req.Runs, resp.Present)
+			}
 			return statusOfFault(err)
 		},
 		send: func(r *tampv1.ImportResponse) error { resp = r; return nil },

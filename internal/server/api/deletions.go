@@ -5,11 +5,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
 
 	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/pager"
@@ -25,6 +27,22 @@ func (s *Service) DeleteRows(ctx context.Context, req *tampv1.DeleteRowsRequest)
 	if err := cmp.Or(rules.CheckSize(req.SizeVT()), rules.CheckKnownFields(req), checkAll(req.Cells, false)); err != nil {
 		return nil, badRequest(err)
 	}
+	doubt, err := s.judgeRangeStart(ctx, req.Table, req.Cells, func() (bool, error) {
+		list, err := s.ListDeletions(ctx, &tampv1.ListDeletionsRequest{Table: req.Table})
+		return slices.ContainsFunc(list.GetDeletions(), func(d *tampv1.Deletion) bool { return d.Request == req.Request }), err
+	})
+	if err != nil {
+		return nil, err
+	}
+	deletion, err := s.deleteRows(ctx, req)
+	if err == nil && doubt != "" {
+		deletion = proto.CloneOf(deletion)
+		deletion.Doubt = doubt
+	}
+	return deletion, err
+}
+
+func (s *Service) deleteRows(ctx context.Context, req *tampv1.DeleteRowsRequest) (*tampv1.Deletion, error) {
 	if req.DryRun {
 		return s.forecastDeletion(ctx, req)
 	}

@@ -139,17 +139,17 @@ func (s *Service) sendListing(head *tampv1.Listing, update catalog.Update, filte
 		head.Table = proto.CloneOf(head.Table)
 		head.Table.Spec.FormatOptions = options
 	}
-	if err := update.CheckRangeStart(filter); err != nil {
+	doubt, err := update.JudgeListing(filter)
+	if err != nil {
 		return badRequest(err)
 	}
-	err := checkKeys(head.Table.GetSpec(), filter.MinKey, filter.MaxKey)
-	if err != nil {
+	if err := checkKeys(head.Table.GetSpec(), filter.MinKey, filter.MaxKey); err != nil {
 		return err
 	}
 	if update.Pruner, err = prunerOf(head.Table.GetSpec(), filter); err != nil {
 		return err
 	}
-	head.Condition, head.Doubt = update.Pruner.Condition(), update.DoubtOfRangeStart(filter)
+	head.Condition, head.Doubt = update.Pruner.Condition(), doubt
 	if update.Cursor != (catalog.Cursor{}) {
 		head.Cursor = update.Cursor.String()
 	}

@@ -48,7 +48,8 @@ type ImportRequest struct {
 	// Unset, they count as borrowed if a Tamp cluster named any of them.
 	Borrowed *bool `protobuf:"varint,10,opt,name=borrowed,proto3,oneof" json:"borrowed,omitempty"`
 	// The table's imported_runs when the caller compared its runs with the table's. If another import has added some since,
-	// a request that would add or undo anything is refused.
+	// a request that would add or undo anything is refused. A request with no name needs it to add a run whose keys overlap
+	// those of an earlier one in a newest-wins table.
 	CheckedRuns *uint64 `protobuf:"varint,11,opt,name=checked_runs,json=checkedRuns,proto3,oneof" json:"checked_runs,omitempty"`
 	// The table's when the import began. If a recovery has changed it, earlier requests may be lost, and this one is refused.
 	// Give it in every request of an import that has several. 0 skips this check.
@@ -194,7 +195,9 @@ type ImportResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table *Table                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	// For each run, whether it was imported before this call.
-	Present       []bool `protobuf:"varint,2,rep,packed,name=present,proto3" json:"present,omitempty"`
+	Present []bool `protobuf:"varint,2,rep,packed,name=present,proto3" json:"present,omitempty"`
+	// In a dry run: the path of a file for which the request itself needs checked_runs or a name.
+	Hiding        string `protobuf:"bytes,3,opt,name=hiding,proto3" json:"hiding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +244,13 @@ func (x *ImportResponse) GetPresent() []bool {
 		return x.Present
 	}
 	return nil
+}
+
+func (x *ImportResponse) GetHiding() string {
+	if x != nil {
+		return x.Hiding
+	}
+	return ""
 }
 
 type ListUnneededRequest struct {
@@ -543,10 +553,11 @@ const file_proto_tamp_v1_adopt_proto_rawDesc = "" +
 	"\ajoining\x18\xac\x02 \x01(\v2\x10.tamp.v1.JoiningR\ajoiningB\x14\n" +
 	"\x12_take_over_versionB\v\n" +
 	"\t_borrowedB\x0f\n" +
-	"\r_checked_runs\"P\n" +
+	"\r_checked_runs\"h\n" +
 	"\x0eImportResponse\x12$\n" +
 	"\x05table\x18\x01 \x01(\v2\x0e.tamp.v1.TableR\x05table\x12\x18\n" +
-	"\apresent\x18\x02 \x03(\bR\apresent\"+\n" +
+	"\apresent\x18\x02 \x03(\bR\apresent\x12\x16\n" +
+	"\x06hiding\x18\x03 \x01(\tR\x06hiding\"+\n" +
 	"\x13ListUnneededRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\"z\n" +
 	"\bUnneeded\x12\x14\n" +

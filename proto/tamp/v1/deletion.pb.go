@@ -205,8 +205,10 @@ type Deletion struct {
 	// The rows that went while it was open. That includes those of the deletions that shared its rewrites.
 	DeletedRows uint64 `protobuf:"varint,11,opt,name=deleted_rows,json=deletedRows,proto3" json:"deleted_rows,omitempty"`
 	// While it is DONE: what keeps the files in the store, and about when they will have gone. That is 0 if it takes an operator.
-	KeptBy        string `protobuf:"bytes,12,opt,name=kept_by,json=keptBy,proto3" json:"kept_by,omitempty"`
-	ErasedUnixMs  int64  `protobuf:"varint,13,opt,name=erased_unix_ms,json=erasedUnixMs,proto3" json:"erased_unix_ms,omitempty"`
+	KeptBy       string `protobuf:"bytes,12,opt,name=kept_by,json=keptBy,proto3" json:"kept_by,omitempty"`
+	ErasedUnixMs int64  `protobuf:"varint,13,opt,name=erased_unix_ms,json=erasedUnixMs,proto3" json:"erased_unix_ms,omitempty"`
+	// Only in the answer to DeleteRows: as in a Listing.
+	Doubt         string `protobuf:"bytes,40,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -330,6 +332,13 @@ func (x *Deletion) GetErasedUnixMs() int64 {
 		return x.ErasedUnixMs
 	}
 	return 0
+}
+
+func (x *Deletion) GetDoubt() string {
+	if x != nil {
+		return x.Doubt
+	}
+	return ""
 }
 
 type ListDeletionsRequest struct {
@@ -698,7 +707,7 @@ const file_proto_tamp_v1_deletion_proto_rawDesc = "" +
 	"\adry_run\x18\x05 \x01(\bR\x06dryRun\x12\x18\n" +
 	"\arequest\x18\x06 \x01(\x06R\arequest\x12\x0e\n" +
 	"\x02id\x18\a \x01(\x04R\x02id\x12#\n" +
-	"\rlast_deletion\x18\b \x01(\x04R\flastDeletion\"\xd1\x03\n" +
+	"\rlast_deletion\x18\b \x01(\x04R\flastDeletion\"\xe7\x03\n" +
 	"\bDeletion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\x06R\arequest\x12,\n" +
@@ -716,7 +725,8 @@ const file_proto_tamp_v1_deletion_proto_rawDesc = "" +
 	" \x01(\x04R\tbytesLeft\x12!\n" +
 	"\fdeleted_rows\x18\v \x01(\x04R\vdeletedRows\x12\x17\n" +
 	"\akept_by\x18\f \x01(\tR\x06keptBy\x12$\n" +
-	"\x0eerased_unix_ms\x18\r \x01(\x03R\ferasedUnixMsB\r\n" +
+	"\x0eerased_unix_ms\x18\r \x01(\x03R\ferasedUnixMs\x12\x14\n" +
+	"\x05doubt\x18( \x01(\tR\x05doubtB\r\n" +
 	"\v_files_left\"s\n" +
 	"\x14ListDeletionsRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +

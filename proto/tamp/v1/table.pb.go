@@ -435,8 +435,10 @@ type Table struct {
 	DeletionBytesLeft uint64 `protobuf:"varint,352,opt,name=deletion_bytes_left,json=deletionBytesLeft,proto3" json:"deletion_bytes_left,omitempty"`
 	// The open ones wait for an operator, since the history that a recovery lost may have cancelled them.
 	DeletionsPaused bool `protobuf:"varint,353,opt,name=deletions_paused,json=deletionsPaused,proto3" json:"deletions_paused,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Only in the answer to a drop of cells: as in a Listing.
+	Doubt         string `protobuf:"bytes,40,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Table) Reset() {
@@ -733,6 +735,13 @@ func (x *Table) GetDeletionsPaused() bool {
 		return x.DeletionsPaused
 	}
 	return false
+}
+
+func (x *Table) GetDoubt() string {
+	if x != nil {
+		return x.Doubt
+	}
+	return ""
 }
 
 // How long a table keeps its windows, which it reads as Unix seconds.
@@ -1448,8 +1457,7 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\x06schema\x18\x06 \x01(\tR\x06schema\x12\x1c\n" +
 	"\trestoring\x18x \x01(\tR\trestoring\x12+\n" +
 	"\aiceberg\x18\xc2\x03 \x01(\v2\x10.tamp.v1.IcebergR\aiceberg\x12:\n" +
-	"\fdownsampling\x18\x90\x03 \x01(\v2\x15.tamp.v1.DownsamplingR\fdownsampling\"\xee\n" +
-	"\n" +
+	"\fdownsampling\x18\x90\x03 \x01(\v2\x15.tamp.v1.DownsamplingR\fdownsampling\"\x84\v\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x04spec\x18\x02 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\x18\n" +
@@ -1491,7 +1499,8 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\rlast_deletion\x18\xde\x02 \x01(\x04R\flastDeletion\x12&\n" +
 	"\x0eopen_deletions\x18\xdf\x02 \x01(\x04R\ropenDeletions\x12/\n" +
 	"\x13deletion_bytes_left\x18\xe0\x02 \x01(\x04R\x11deletionBytesLeft\x12*\n" +
-	"\x10deletions_paused\x18\xe1\x02 \x01(\bR\x0fdeletionsPaused\"|\n" +
+	"\x10deletions_paused\x18\xe1\x02 \x01(\bR\x0fdeletionsPaused\x12\x14\n" +
+	"\x05doubt\x18( \x01(\tR\x05doubt\"|\n" +
 	"\tRetention\x12\x18\n" +
 	"\aseconds\x18\x01 \x01(\x04R\aseconds\x12\x16\n" +
 	"\x06cutoff\x18\x02 \x01(\x03R\x06cutoff\x12%\n" +

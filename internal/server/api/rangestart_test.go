@@ -1,0 +1,87 @@
+package api_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"google.golang.org/grpc/codes"
+
+	"github.com/quarrystone/tamp/internal/core/predicate"
+	"github.com/quarrystone/tamp/internal/server/servertest"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const someMidnight, anHour, aDay = 1_799_366_400, 3600, 24 * 3600
+
+// tableOfWindows gives each window a file. With a length, that has the bounds of rows from its first second to its last.
+func tableOfWindows(t *testing.T, n tampv1.TampClient, name string, length int64, windows ...int64) *tampv1.Table {
+	spec := &tampv1.TableSpec{Name: name, Format: "parquet", MergeRule: tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, FormatOptions: `{"sort_by":["k"],"columns":{"k":"INT64"}}`}
+	table := must(n.CreateTable(t.Context(), &tampv1.CreateTableRequest{Spec: spec}))(t)
+	lease := must(n.BeginIngest(t.Context(), &tampv1.BeginIngestRequest{Table: name}))(t)
+	req := &tampv1.CommitRequest{Token: lease.Token}
+	for i, window := range windows {
+		window += someMidnight
+		file := &tampv1.File{Path: fmt.Sprint(lease.Prefix, i), Bytes: 100, Rows: 2, MinKey: []byte{1}, MaxKey: []byte{1}}
+		if length > 0 {
+			file.Bounds = predicate.Bounds{
+				Column: "time", Type: predicate.Type{Kind: predicate.Timestamp, Scale: 3}, HasValues: true,
+				Least: string(predicate.AppendInt(nil, window*1000)), Most: string(predicate.AppendInt(nil, (window+length)*1000-1)),
+			}.Append(nil)
+		}
+		req.Runs = append(req.Runs, &tampv1.Run{Window: window, Files: []*tampv1.File{file}})
+	}
+	if verdict := must(n.Commit(t.Context(), req))(t); verdict.Kind != tampv1.VerdictKind_VERDICT_KIND_COMMITTED {
+		t.Fatal(verdict)
+	}
+	return table
+}
+
+func TestRowsTimesTellTablesWithTheSameWindowsApart(t *testing.T) {
+	n := oneNode(t)
+	for name, test := range map[string]struct {
+		windows            []int64
+		short, long, start int64
+	}{
+		"first":     {[]int64{0}, anHour, aDay, 12 * anHour},
+		"midnights": {[]int64{-aDay, 0}, anHour, aDay, 8 * anHour},
+		"weekly":    {[]int64{0, 7 * aDay}, aDay, 7 * aDay, aDay},
+		"sixes":     {[]int64{0, 6 * anHour, 12 * anHour}, anHour, 6 * anHour, 15 * anHour},
+		"zoned":     {[]int64{-19 * anHour, 5 * anHour}, anHour, aDay, 0},
+		"hourly":    {[]int64{anHour, 2 * anHour}, 300, anHour, anHour + 300},
+	} {
+		for _, length := range []int64{test.short, test.long} {
+			table := tableOfWindows(t, n, fmt.Sprint(name, length), length, test.windows...).Spec.Name
+			_, err := drain(must(n.ListFiles(t.Context(), &tampv1.ListFilesRequest{Table: table, MinWindow: new(someMidnight + test.start)}))(t))
+			if strings.Contains(fmt.Sprint(err), "is inside the window") != (length == test.long) {
+				t.Errorf("table %s gives %v", table, err)
+			}
+		}
+	}
+}
+
+func TestARemovalOfRowsFromInsideAWindowIsRefused(t *testing.T) {
+	// One of the nodes has no replica.
+	for i, n := range servertest.Start(t, 2, 1, 1, longLeases) {
+		ctx, table := t.Context(), tableOfWindows(t, n, fmt.Sprint("t", i), 0, -aDay, 0, 6*anHour, 12*anHour)
+		remove := func(start int64) (doubts [2]string, errs [2]error) {
+			cells := &tampv1.Cells{MinWindow: new(someMidnight + start)}
+			deletion, err := n.DeleteRows(ctx, &tampv1.DeleteRowsRequest{Table: table.Spec.Name, Id: table.Id, Request: uint64(start), Cells: cells, Keys: []*tampv1.KeyRange{{MinKey: []byte{1}}}})
+			doubts[0], errs[0] = deletion.GetDoubt(), err
+			dropped, err := n.AlterTable(ctx, &tampv1.AlterTableRequest{Table: table.Spec.Name, Id: table.Id, Revision: table.Revision, Drop: cells})
+			doubts[1], errs[1] = dropped.GetDoubt(), err
+			return doubts, errs
+		}
+		if doubts, errs := remove(anHour); errs != [2]error{} || doubts[0] == "" || doubts[1] == "" {
+			t.Errorf("a start that may be inside a window gives %q and %v", doubts, errs)
+		}
+		// Only midnights are left, which look like days.
+		if _, errs := remove(anHour); errs != [2]error{} {
+			t.Errorf("the retries give %v", errs)
+		}
+		table.Revision++
+		_, errs := remove(2 * anHour)
+		wantCode(t, errs[0], codes.InvalidArgument)
+		wantCode(t, errs[1], codes.InvalidArgument)
+	}
+}
