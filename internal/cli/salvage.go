@@ -24,7 +24,7 @@ type salvageCmd struct {
 }
 
 func (*salvageCmd) Help() string {
-	return "A takeover that goes on from the store leaves out the ingests that only this cluster had acknowledged. This commits copies of them, in order. " +
+	return "A takeover that goes on from the store leaves out the ingests that only this cluster had acknowledged. This commits copies of them, in order, and names the other changes that were left out. " +
 		"Run it before writers go on. Repeating it is safe."
 }
 
@@ -48,6 +48,7 @@ func (c *salvageCmd) print(out *console, report *tampv1.SalvageReport) error {
 	if report.Unlisted > 0 {
 		fmt.Fprintf(out.stderr, "There was no room to remember %s. Have writers replay, or see \"Salvage\" in docs/recovery.md.\n", words.Plural(report.Unlisted, "other ingest"))
 	}
+	printLostChanges(out, report.Changes)
 	if len(report.Tables) == 0 && len(c.Tables) > 0 {
 		fmt.Fprintln(out.stdout, `There is nothing to salvage in tables of those names. For the others, see "tamp salvage --dry-run".`)
 		return nil
@@ -80,6 +81,19 @@ func (c *salvageCmd) print(out *console, report *tampv1.SalvageReport) error {
 		return fmt.Errorf("%s could not be committed. Put the causes right and repeat this, or name their tables and add --give-up", words.Plural(left, "ingest"))
 	}
 	return nil
+}
+
+func printLostChanges(out *console, changes []*tampv1.LostChange) {
+	if len(changes) > 0 {
+		fmt.Fprintln(out.stderr, "A takeover has left out these changes, which no salvage repeats. Repeat those that are still wanted. --give-up forgets the others.")
+	}
+	for _, change := range changes {
+		if change.Table == "" {
+			fmt.Fprintf(out.stderr, "  In the cluster: %s.\n", words.Printable(change.Description))
+		} else {
+			fmt.Fprintf(out.stderr, "  In table %s: %s.\n", words.Printable(change.Table), words.Printable(change.Description))
+		}
+	}
 }
 
 func (c *salvageCmd) removeUploads(ctx context.Context, out *console, conn *connection) error {

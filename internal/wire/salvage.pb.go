@@ -33,6 +33,8 @@ const (
 	SalvageStep_KIND_BEGIN SalvageStep_Kind = 2
 	// Commits its copy, whose files have the same names under the lease's prefix.
 	SalvageStep_KIND_COMMIT SalvageStep_Kind = 3
+	// Gives the lost changes of some tables, or all. With give_up, it forgets them.
+	SalvageStep_KIND_CHANGES SalvageStep_Kind = 4
 )
 
 // Enum value maps for SalvageStep_Kind.
@@ -42,12 +44,14 @@ var (
 		1: "KIND_FORECAST",
 		2: "KIND_BEGIN",
 		3: "KIND_COMMIT",
+		4: "KIND_CHANGES",
 	}
 	SalvageStep_Kind_value = map[string]int32{
 		"KIND_ASK":      0,
 		"KIND_FORECAST": 1,
 		"KIND_BEGIN":    2,
 		"KIND_COMMIT":   3,
+		"KIND_CHANGES":  4,
 	}
 )
 
@@ -75,7 +79,7 @@ func (x SalvageStep_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SalvageStep_Kind.Descriptor instead.
 func (SalvageStep_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{8, 0}
+	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type EarlierStep_Kind int32
@@ -128,7 +132,7 @@ func (x EarlierStep_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use EarlierStep_Kind.Descriptor instead.
 func (EarlierStep_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{11, 0}
+	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // An ingest that has committed, with all that is needed to commit it again.
@@ -736,7 +740,9 @@ type LostIngests struct {
 	// The table has been dropped in the adopted history, so any that has its name is another.
 	Dropped bool `protobuf:"varint,20,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	// No table had the name at the takeover.
-	Absent        bool `protobuf:"varint,21,opt,name=absent,proto3" json:"absent,omitempty"`
+	Absent bool `protobuf:"varint,21,opt,name=absent,proto3" json:"absent,omitempty"`
+	// The table that was dropped is forgotten, and may only have had the id of the predecessor.
+	Unsure        bool `protobuf:"varint,22,opt,name=unsure,proto3" json:"unsure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -848,6 +854,191 @@ func (x *LostIngests) GetAbsent() bool {
 	return false
 }
 
+func (x *LostIngests) GetUnsure() bool {
+	if x != nil {
+		return x.Unsure
+	}
+	return false
+}
+
+// The latest of some numbered events in one history. Two histories that have one mark for a number share all up to it. From level 4.
+type Lineage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of the last mark's event.
+	Last          uint64   `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"`
+	Marks         []uint64 `protobuf:"fixed64,2,rep,packed,name=marks,proto3" json:"marks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lineage) Reset() {
+	*x = Lineage{}
+	mi := &file_internal_wire_salvage_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lineage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lineage) ProtoMessage() {}
+
+func (x *Lineage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_salvage_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
+func (*Lineage) Descriptor() ([]byte, []int) {
+	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Lineage) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *Lineage) GetMarks() []uint64 {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
+// What a shard remembers of the changes that are no ingests, so that a salvage can name those that a takeover left out. From level 4.
+type Changes struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Lineage *Lineage               `protobuf:"bytes,1,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// Those that no settled link has, oldest first.
+	Unsettled []*Change `protobuf:"bytes,2,rep,name=unsettled,proto3" json:"unsettled,omitempty"`
+	// Those that takeovers have left out, and nobody has repeated or given up.
+	Lost          []*v1.LostChange `protobuf:"bytes,3,rep,name=lost,proto3" json:"lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Changes) Reset() {
+	*x = Changes{}
+	mi := &file_internal_wire_salvage_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Changes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Changes) ProtoMessage() {}
+
+func (x *Changes) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_salvage_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Changes.ProtoReflect.Descriptor instead.
+func (*Changes) Descriptor() ([]byte, []int) {
+	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Changes) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+func (x *Changes) GetUnsettled() []*Change {
+	if x != nil {
+		return x.Unsettled
+	}
+	return nil
+}
+
+func (x *Changes) GetLost() []*v1.LostChange {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
+type Change struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shown *v1.LostChange         `protobuf:"bytes,1,opt,name=shown,proto3" json:"shown,omitempty"`
+	// Its place in the lineage, and the count of the first link that has it.
+	Number        uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Link          uint64 `protobuf:"varint,3,opt,name=link,proto3" json:"link,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change) Reset() {
+	*x = Change{}
+	mi := &file_internal_wire_salvage_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change) ProtoMessage() {}
+
+func (x *Change) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_salvage_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change.ProtoReflect.Descriptor instead.
+func (*Change) Descriptor() ([]byte, []int) {
+	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Change) GetShown() *v1.LostChange {
+	if x != nil {
+		return x.Shown
+	}
+	return nil
+}
+
+func (x *Change) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Change) GetLink() uint64 {
+	if x != nil {
+		return x.Link
+	}
+	return 0
+}
+
 // Every step is safe against any delay or repetition. Its outcome has the shard's ClusterRecord.
 type SalvageStep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -865,14 +1056,16 @@ type SalvageStep struct {
 	Missing []uint64 `protobuf:"fixed64,8,rep,packed,name=missing,proto3" json:"missing,omitempty"`
 	Misfit  string   `protobuf:"bytes,9,opt,name=misfit,proto3" json:"misfit,omitempty"`
 	// As ASK gave them. If they have changed, the step is refused.
-	Terms         uint64 `protobuf:"fixed64,10,opt,name=terms,proto3" json:"terms,omitempty"`
+	Terms uint64 `protobuf:"fixed64,10,opt,name=terms,proto3" json:"terms,omitempty"`
+	// For CHANGES.
+	Tables        []string `protobuf:"bytes,11,rep,name=tables,proto3" json:"tables,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SalvageStep) Reset() {
 	*x = SalvageStep{}
-	mi := &file_internal_wire_salvage_proto_msgTypes[8]
+	mi := &file_internal_wire_salvage_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +1077,7 @@ func (x *SalvageStep) String() string {
 func (*SalvageStep) ProtoMessage() {}
 
 func (x *SalvageStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_salvage_proto_msgTypes[8]
+	mi := &file_internal_wire_salvage_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +1090,7 @@ func (x *SalvageStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SalvageStep.ProtoReflect.Descriptor instead.
 func (*SalvageStep) Descriptor() ([]byte, []int) {
-	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SalvageStep) GetKind() SalvageStep_Kind {
@@ -977,6 +1170,13 @@ func (x *SalvageStep) GetTerms() uint64 {
 	return 0
 }
 
+func (x *SalvageStep) GetTables() []string {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
 type SalvageAnswer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For ASK. It is unset if there is no such list.
@@ -986,14 +1186,17 @@ type SalvageAnswer struct {
 	Terms    uint64    `protobuf:"fixed64,5,opt,name=terms,proto3" json:"terms,omitempty"`
 	Unlisted uint64    `protobuf:"varint,3,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
 	// What the step has done, or for FORECAST, would do. For ASK, only left is set.
-	Did           *v1.TableSalvage `protobuf:"bytes,4,opt,name=did,proto3" json:"did,omitempty"`
+	Did *v1.TableSalvage `protobuf:"bytes,4,opt,name=did,proto3" json:"did,omitempty"`
+	// Whether any change is lost, and for CHANGES, those that were asked for.
+	HasChanges    bool             `protobuf:"varint,6,opt,name=has_changes,json=hasChanges,proto3" json:"has_changes,omitempty"`
+	Changes       []*v1.LostChange `protobuf:"bytes,7,rep,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SalvageAnswer) Reset() {
 	*x = SalvageAnswer{}
-	mi := &file_internal_wire_salvage_proto_msgTypes[9]
+	mi := &file_internal_wire_salvage_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1208,7 @@ func (x *SalvageAnswer) String() string {
 func (*SalvageAnswer) ProtoMessage() {}
 
 func (x *SalvageAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_salvage_proto_msgTypes[9]
+	mi := &file_internal_wire_salvage_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1221,7 @@ func (x *SalvageAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SalvageAnswer.ProtoReflect.Descriptor instead.
 func (*SalvageAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SalvageAnswer) GetPage() *LostIngests {
@@ -1056,6 +1259,20 @@ func (x *SalvageAnswer) GetDid() *v1.TableSalvage {
 	return nil
 }
 
+func (x *SalvageAnswer) GetHasChanges() bool {
+	if x != nil {
+		return x.HasChanges
+	}
+	return false
+}
+
+func (x *SalvageAnswer) GetChanges() []*v1.LostChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
 // What a shard knows of the uploads of earlier epochs.
 type Earlier struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1077,7 +1294,7 @@ type Earlier struct {
 
 func (x *Earlier) Reset() {
 	*x = Earlier{}
-	mi := &file_internal_wire_salvage_proto_msgTypes[10]
+	mi := &file_internal_wire_salvage_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1306,7 @@ func (x *Earlier) String() string {
 func (*Earlier) ProtoMessage() {}
 
 func (x *Earlier) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_salvage_proto_msgTypes[10]
+	mi := &file_internal_wire_salvage_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1319,7 @@ func (x *Earlier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Earlier.ProtoReflect.Descriptor instead.
 func (*Earlier) Descriptor() ([]byte, []int) {
-	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Earlier) GetIncarnations() []uint32 {
@@ -1168,7 +1385,7 @@ type EarlierStep struct {
 
 func (x *EarlierStep) Reset() {
 	*x = EarlierStep{}
-	mi := &file_internal_wire_salvage_proto_msgTypes[11]
+	mi := &file_internal_wire_salvage_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1397,7 @@ func (x *EarlierStep) String() string {
 func (*EarlierStep) ProtoMessage() {}
 
 func (x *EarlierStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_salvage_proto_msgTypes[11]
+	mi := &file_internal_wire_salvage_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1410,7 @@ func (x *EarlierStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierStep.ProtoReflect.Descriptor instead.
 func (*EarlierStep) Descriptor() ([]byte, []int) {
-	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *EarlierStep) GetKind() EarlierStep_Kind {
@@ -1278,7 +1495,7 @@ const file_internal_wire_salvage_proto_rawDesc = "" +
 	"\x05lists\x18\x01 \x03(\v2\x16.tamp.wire.LostIngestsR\x05lists\x12\x1f\n" +
 	"\vlast_number\x18\x02 \x01(\x04R\n" +
 	"lastNumber\x12\x1a\n" +
-	"\bunlisted\x18\x04 \x01(\x04R\bunlisted\"\x91\x03\n" +
+	"\bunlisted\x18\x04 \x01(\x04R\bunlisted\"\xa9\x03\n" +
 	"\vLostIngests\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12&\n" +
 	"\x04spec\x18\x02 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12+\n" +
@@ -1290,7 +1507,19 @@ const file_internal_wire_salvage_proto_rawDesc = "" +
 	"\rafter_removal\x18\b \x01(\x06R\fafterRemoval\x12'\n" +
 	"\x0fadopted_removal\x18\t \x01(\x06R\x0eadoptedRemoval\x12\x18\n" +
 	"\adropped\x18\x14 \x01(\bR\adropped\x12\x16\n" +
-	"\x06absent\x18\x15 \x01(\bR\x06absent\"\x8f\x03\n" +
+	"\x06absent\x18\x15 \x01(\bR\x06absent\x12\x16\n" +
+	"\x06unsure\x18\x16 \x01(\bR\x06unsure\"3\n" +
+	"\aLineage\x12\x12\n" +
+	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +
+	"\x05marks\x18\x02 \x03(\x06R\x05marks\"\x91\x01\n" +
+	"\aChanges\x12,\n" +
+	"\alineage\x18\x01 \x01(\v2\x12.tamp.wire.LineageR\alineage\x12/\n" +
+	"\tunsettled\x18\x02 \x03(\v2\x11.tamp.wire.ChangeR\tunsettled\x12'\n" +
+	"\x04lost\x18\x03 \x03(\v2\x13.tamp.v1.LostChangeR\x04lost\"_\n" +
+	"\x06Change\x12)\n" +
+	"\x05shown\x18\x01 \x01(\v2\x13.tamp.v1.LostChangeR\x05shown\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
+	"\x04link\x18\x03 \x01(\x04R\x04link\"\xb9\x03\n" +
 	"\vSalvageStep\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.tamp.wire.SalvageStep.KindR\x04kind\x12\x12\n" +
 	"\x04list\x18\x02 \x01(\x04R\x04list\x12\x16\n" +
@@ -1303,19 +1532,24 @@ const file_internal_wire_salvage_proto_rawDesc = "" +
 	"\amissing\x18\b \x03(\x06R\amissing\x12\x16\n" +
 	"\x06misfit\x18\t \x01(\tR\x06misfit\x12\x14\n" +
 	"\x05terms\x18\n" +
-	" \x01(\x06R\x05terms\"H\n" +
+	" \x01(\x06R\x05terms\x12\x16\n" +
+	"\x06tables\x18\v \x03(\tR\x06tables\"Z\n" +
 	"\x04Kind\x12\f\n" +
 	"\bKIND_ASK\x10\x00\x12\x11\n" +
 	"\rKIND_FORECAST\x10\x01\x12\x0e\n" +
 	"\n" +
 	"KIND_BEGIN\x10\x02\x12\x0f\n" +
-	"\vKIND_COMMIT\x10\x03\"\xbc\x01\n" +
+	"\vKIND_COMMIT\x10\x03\x12\x10\n" +
+	"\fKIND_CHANGES\x10\x04\"\x8c\x02\n" +
 	"\rSalvageAnswer\x12*\n" +
 	"\x04page\x18\x01 \x01(\v2\x16.tamp.wire.LostIngestsR\x04page\x12$\n" +
 	"\x05table\x18\x02 \x01(\v2\x0e.tamp.v1.TableR\x05table\x12\x14\n" +
 	"\x05terms\x18\x05 \x01(\x06R\x05terms\x12\x1a\n" +
 	"\bunlisted\x18\x03 \x01(\x04R\bunlisted\x12'\n" +
-	"\x03did\x18\x04 \x01(\v2\x15.tamp.v1.TableSalvageR\x03did\"\xe4\x01\n" +
+	"\x03did\x18\x04 \x01(\v2\x15.tamp.v1.TableSalvageR\x03did\x12\x1f\n" +
+	"\vhas_changes\x18\x06 \x01(\bR\n" +
+	"hasChanges\x12-\n" +
+	"\achanges\x18\a \x03(\v2\x13.tamp.v1.LostChangeR\achanges\"\xe4\x01\n" +
 	"\aEarlier\x12\"\n" +
 	"\fincarnations\x18\x01 \x03(\aR\fincarnations\x12\x14\n" +
 	"\x05asked\x18\x02 \x01(\x04R\x05asked\x12\x14\n" +
@@ -1350,7 +1584,7 @@ func file_internal_wire_salvage_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_salvage_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_salvage_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_wire_salvage_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_wire_salvage_proto_goTypes = []any{
 	(SalvageStep_Kind)(0),     // 0: tamp.wire.SalvageStep.Kind
 	(EarlierStep_Kind)(0),     // 1: tamp.wire.EarlierStep.Kind
@@ -1362,41 +1596,50 @@ var file_internal_wire_salvage_proto_goTypes = []any{
 	(*IngestIds)(nil),         // 7: tamp.wire.IngestIds
 	(*Salvage)(nil),           // 8: tamp.wire.Salvage
 	(*LostIngests)(nil),       // 9: tamp.wire.LostIngests
-	(*SalvageStep)(nil),       // 10: tamp.wire.SalvageStep
-	(*SalvageAnswer)(nil),     // 11: tamp.wire.SalvageAnswer
-	(*Earlier)(nil),           // 12: tamp.wire.Earlier
-	(*EarlierStep)(nil),       // 13: tamp.wire.EarlierStep
-	(*v1.Cells)(nil),          // 14: tamp.v1.Cells
-	(*v1.TableSpec)(nil),      // 15: tamp.v1.TableSpec
-	(*v1.Deletion)(nil),       // 16: tamp.v1.Deletion
-	(*v1.Token)(nil),          // 17: tamp.v1.Token
-	(*v1.Table)(nil),          // 18: tamp.v1.Table
-	(*v1.TableSalvage)(nil),   // 19: tamp.v1.TableSalvage
-	(*v1.EarlierUploads)(nil), // 20: tamp.v1.EarlierUploads
+	(*Lineage)(nil),           // 10: tamp.wire.Lineage
+	(*Changes)(nil),           // 11: tamp.wire.Changes
+	(*Change)(nil),            // 12: tamp.wire.Change
+	(*SalvageStep)(nil),       // 13: tamp.wire.SalvageStep
+	(*SalvageAnswer)(nil),     // 14: tamp.wire.SalvageAnswer
+	(*Earlier)(nil),           // 15: tamp.wire.Earlier
+	(*EarlierStep)(nil),       // 16: tamp.wire.EarlierStep
+	(*v1.Cells)(nil),          // 17: tamp.v1.Cells
+	(*v1.TableSpec)(nil),      // 18: tamp.v1.TableSpec
+	(*v1.Deletion)(nil),       // 19: tamp.v1.Deletion
+	(*v1.LostChange)(nil),     // 20: tamp.v1.LostChange
+	(*v1.Token)(nil),          // 21: tamp.v1.Token
+	(*v1.Table)(nil),          // 22: tamp.v1.Table
+	(*v1.TableSalvage)(nil),   // 23: tamp.v1.TableSalvage
+	(*v1.EarlierUploads)(nil), // 24: tamp.v1.EarlierUploads
 }
 var file_internal_wire_salvage_proto_depIdxs = []int32{
-	14, // 0: tamp.wire.Ingest.replaced:type_name -> tamp.v1.Cells
+	17, // 0: tamp.wire.Ingest.replaced:type_name -> tamp.v1.Cells
 	2,  // 1: tamp.wire.Unsettled.ingests:type_name -> tamp.wire.Ingest
 	4,  // 2: tamp.wire.Unsettled.links:type_name -> tamp.wire.IngestsOfLink
 	5,  // 3: tamp.wire.Unsettled.epochs:type_name -> tamp.wire.IngestsOfEpoch
 	7,  // 4: tamp.wire.KnownIngests.batches:type_name -> tamp.wire.IngestIds
 	9,  // 5: tamp.wire.Salvage.lists:type_name -> tamp.wire.LostIngests
-	15, // 6: tamp.wire.LostIngests.spec:type_name -> tamp.v1.TableSpec
+	18, // 6: tamp.wire.LostIngests.spec:type_name -> tamp.v1.TableSpec
 	2,  // 7: tamp.wire.LostIngests.ingests:type_name -> tamp.wire.Ingest
-	16, // 8: tamp.wire.LostIngests.removals:type_name -> tamp.v1.Deletion
-	0,  // 9: tamp.wire.SalvageStep.kind:type_name -> tamp.wire.SalvageStep.Kind
-	17, // 10: tamp.wire.SalvageStep.token:type_name -> tamp.v1.Token
-	9,  // 11: tamp.wire.SalvageAnswer.page:type_name -> tamp.wire.LostIngests
-	18, // 12: tamp.wire.SalvageAnswer.table:type_name -> tamp.v1.Table
-	19, // 13: tamp.wire.SalvageAnswer.did:type_name -> tamp.v1.TableSalvage
-	20, // 14: tamp.wire.Earlier.uploads:type_name -> tamp.v1.EarlierUploads
-	1,  // 15: tamp.wire.EarlierStep.kind:type_name -> tamp.wire.EarlierStep.Kind
-	20, // 16: tamp.wire.EarlierStep.uploads:type_name -> tamp.v1.EarlierUploads
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	19, // 8: tamp.wire.LostIngests.removals:type_name -> tamp.v1.Deletion
+	10, // 9: tamp.wire.Changes.lineage:type_name -> tamp.wire.Lineage
+	12, // 10: tamp.wire.Changes.unsettled:type_name -> tamp.wire.Change
+	20, // 11: tamp.wire.Changes.lost:type_name -> tamp.v1.LostChange
+	20, // 12: tamp.wire.Change.shown:type_name -> tamp.v1.LostChange
+	0,  // 13: tamp.wire.SalvageStep.kind:type_name -> tamp.wire.SalvageStep.Kind
+	21, // 14: tamp.wire.SalvageStep.token:type_name -> tamp.v1.Token
+	9,  // 15: tamp.wire.SalvageAnswer.page:type_name -> tamp.wire.LostIngests
+	22, // 16: tamp.wire.SalvageAnswer.table:type_name -> tamp.v1.Table
+	23, // 17: tamp.wire.SalvageAnswer.did:type_name -> tamp.v1.TableSalvage
+	20, // 18: tamp.wire.SalvageAnswer.changes:type_name -> tamp.v1.LostChange
+	24, // 19: tamp.wire.Earlier.uploads:type_name -> tamp.v1.EarlierUploads
+	1,  // 20: tamp.wire.EarlierStep.kind:type_name -> tamp.wire.EarlierStep.Kind
+	24, // 21: tamp.wire.EarlierStep.uploads:type_name -> tamp.v1.EarlierUploads
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_salvage_proto_init() }
@@ -1410,7 +1653,7 @@ func file_internal_wire_salvage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_salvage_proto_rawDesc), len(file_internal_wire_salvage_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   12,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -25,6 +25,8 @@ const (
 	parallelTables, parallelCopies = 8, 8
 	// A lease can end by a move or a restart.
 	leaseTries = 3
+	// With more, a report might not fit a message.
+	maxChangesNamed = 4096
 )
 
 // Store is what a salvage needs of an object store. The methods are those of s3store.Store.
@@ -83,6 +85,10 @@ func (s Salvager) Salvage(ctx context.Context, req *tampv1.SalvageRequest) (*tam
 	all := &tampv1.SalvageReport{}
 	for _, report := range reports {
 		all.Tables, all.Unlisted = append(all.Tables, report.GetTables()...), all.Unlisted+report.GetUnlisted()
+		all.Changes = append(all.Changes, report.GetChanges()...)
+	}
+	if len(all.Changes) > maxChangesNamed {
+		all.Changes = append(all.Changes[:maxChangesNamed], &tampv1.LostChange{Description: "more changes, which a salvage of their own tables names"})
 	}
 	room := catalog.MaxForgottenNamed
 	for _, t := range all.Tables {
@@ -95,6 +101,7 @@ func (s Salvager) Salvage(ctx context.Context, req *tampv1.SalvageRequest) (*tam
 func (s Salvager) ofShard(ctx context.Context, shard uint32, req *tampv1.SalvageRequest) (*tampv1.SalvageReport, error) {
 	report := &tampv1.SalvageReport{}
 	var names []string
+	var hasChanges bool
 	lists := map[string][]*list{}
 	for next := uint64(0); ; {
 		asked, err := s.log(ctx, shard, &wire.SalvageStep{List: next})
@@ -102,6 +109,7 @@ func (s Salvager) ofShard(ctx context.Context, shard uint32, req *tampv1.Salvage
 			return nil, err
 		}
 		page := asked.GetSalvage().GetPage()
+		hasChanges = asked.GetSalvage().GetHasChanges()
 		if report.Unlisted, next = asked.GetSalvage().GetUnlisted(), page.GetNumber()+1; page == nil {
 			break
 		}
@@ -119,6 +127,11 @@ func (s Salvager) ofShard(ctx context.Context, shard uint32, req *tampv1.Salvage
 		}
 	}
 	err := s.each(ctx, len(names), parallelTables, func(ctx context.Context, i int) error { return runInOrder(ctx, lists[names[i]]) })
+	if err == nil && hasChanges {
+		var asked *wire.Outcome
+		asked, err = s.log(ctx, shard, &wire.SalvageStep{Kind: wire.SalvageStep_KIND_CHANGES, Tables: req.GetTableNames(), GiveUp: req.GetGiveUp() && !req.GetDryRun()})
+		report.Changes = asked.GetSalvage().GetChanges()
+	}
 	if err == nil && !req.GetDryRun() {
 		// An earlier try may have committed the last of them.
 		err = chores.Settle(ctx, s.Cluster, shard)

@@ -98,7 +98,7 @@ func (c *Catalog) applyStep(s *step) *wire.Outcome {
 	if refusal := c.RefuseInPhase(s.Other); refusal != nil {
 		return refusal
 	}
-	return c.apply(s.Other)
+	return c.applyAndRemember(s.Other)
 }
 
 func (c *Catalog) beginEntry(timeMs, ageMs int64) {

@@ -93,6 +93,7 @@ func (c *Catalog) linkNamed(cut *wire.Cut) {
 func (c *Catalog) linkSettled(link *wire.Settled) {
 	c.tagsAtSettle(link.GetName())
 	c.ingestsAtSettle()
+	c.changesAtSettle()
 	c.recovered()
 }
 

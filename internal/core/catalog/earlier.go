@@ -66,6 +66,7 @@ func (c *Catalog) earlierStep(step *wire.EarlierStep) *wire.Outcome {
 		if next.Asked++; step.Kind == wire.EarlierStep_KIND_REMOVE {
 			next.CondemnedIn = step.FirstCounter
 			c.forgetUnlisted()
+			c.lostChanges(nil, true)
 		}
 		earlier.set(c, next)
 	}

@@ -57,9 +57,11 @@ func prefixOf(root string, in *wire.Ingest) string {
 func (c *Catalog) salvageStep(cmd *wire.Command, step *wire.SalvageStep) *wire.Outcome {
 	lists := salvage.get(c).GetLists()
 	index, found := slices.BinarySearchFunc(lists, step.List, func(l *wire.LostIngests, number uint64) int { return cmp.Compare(l.Number, number) })
-	answer := &wire.SalvageAnswer{Unlisted: salvage.get(c).GetUnlisted(), Did: &tampv1.TableSalvage{}}
+	answer := &wire.SalvageAnswer{Unlisted: salvage.get(c).GetUnlisted(), Did: &tampv1.TableSalvage{}, HasChanges: len(changes.get(c).GetLost()) > 0}
 	outcome := &wire.Outcome{}
 	switch {
+	case step.Kind == wire.SalvageStep_KIND_CHANGES:
+		answer.Changes = c.lostChanges(step.Tables, step.GiveUp)
 	case step.Kind == wire.SalvageStep_KIND_ASK && index < len(lists):
 		c.pageOf(lists[index], step.Offset, answer)
 	case found && step.Terms != c.termsOf(lists[index]):

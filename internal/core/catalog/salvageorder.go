@@ -59,7 +59,12 @@ func countThrough(removals []*tampv1.Deletion, request uint64) int {
 func (c *Catalog) compareTables(local *Catalog, list *wire.LostIngests) {
 	lost, adopted := local.peek(TableID(list.Ingests[0].Table)), c.peek(c.byName[list.Spec.GetName()])
 	hadDropped := func(history *Catalog, id TableID) bool {
+		shared, known := c.sharesTable(local, id)
+		if known && !shared {
+			return false
+		}
 		t := history.peek(id)
+		list.Unsure = !known && history.forgotten(id)
 		return history.forgotten(id) || t != nil && t.dropped && t.spec.GetName() == list.Spec.GetName()
 	}
 	switch list.Removals = lost.removals(); {
@@ -112,7 +117,7 @@ func IsSalvagedCopy(in *wire.Ingest) bool { return in.Id != mix(uint64(in.Incarn
 func withIngests(list *wire.LostIngests, ingests []*wire.Ingest) *wire.LostIngests {
 	return &wire.LostIngests{
 		Number: list.Number, Spec: list.Spec, Ingests: ingests, WritesGivenUp: list.WritesGivenUp, Predecessor: list.Predecessor, Successor: list.Successor,
-		Removals: list.Removals, AfterRemoval: list.AfterRemoval, AdoptedRemoval: list.AdoptedRemoval, Dropped: list.Dropped, Absent: list.Absent,
+		Removals: list.Removals, AfterRemoval: list.AfterRemoval, AdoptedRemoval: list.AdoptedRemoval, Dropped: list.Dropped, Absent: list.Absent, Unsure: list.Unsure,
 	}
 }
 
@@ -134,6 +139,8 @@ func (p *prospect) misplacedCopy(in *wire.Ingest) string {
 // outOfOrder says which removal of rows a lost ingest would undo, or be undone by. It returns "" if there is none.
 func (p *prospect) outOfOrder(in *wire.Ingest) string {
 	switch {
+	case uint64(p.table) == p.list.Predecessor && p.list.Unsure:
+		return "it may have come after the table was dropped and made again. If the lost changes include that, repeat it first. Otherwise keep the table, and " + addUndoDeletions
 	case uint64(p.table) == p.list.Predecessor:
 		return `it came after the table was dropped and made again, which was lost too. Repeat that first: "tamp resume TABLE --deleting", the drop, ` +
 			"and the creation or the restore. To keep the dropped table instead, and put these rows in it, " + addUndoDeletions

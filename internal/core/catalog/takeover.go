@@ -131,6 +131,7 @@ func (c *Catalog) inherit(local *Catalog) {
 	c.epoch = max(c.epoch, local.epoch) + 1
 	c.entries, c.replaying, c.activity, c.adoptions = local.entries, local.replaying, local.activity, local.adoptions+1
 	c.inheritLost(local)
+	c.inheritChanges(local)
 	c.awaitLostImports(local)
 	c.noteIncarnations(earlier.get(local).GetIncarnations()...)
 	// Such a revocation was never acknowledged, but somebody wanted it.

@@ -118,7 +118,10 @@ type SalvageReport struct {
 	// Those that had anything to salvage. One is there twice if two takeovers left out rows of it.
 	Tables []*TableSalvage `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
 	// Ingests that were left out too, and that there was no room to remember.
-	Unlisted      uint64 `protobuf:"varint,2,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
+	Unlisted uint64 `protobuf:"varint,2,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
+	// The other changes that were left out, which no salvage repeats. Each table's are oldest first.
+	// One is named until it is repeated, or a request with give_up has left no ingest of its table.
+	Changes       []*LostChange `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -167,6 +170,66 @@ func (x *SalvageReport) GetUnlisted() uint64 {
 	return 0
 }
 
+func (x *SalvageReport) GetChanges() []*LostChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+type LostChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for a change to the whole cluster.
+	Table         string `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Description   string `protobuf:"bytes,2,opt,name=description,proto3" json:"description,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostChange) Reset() {
+	*x = LostChange{}
+	mi := &file_proto_tamp_v1_salvage_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostChange) ProtoMessage() {}
+
+func (x *LostChange) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_salvage_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostChange.ProtoReflect.Descriptor instead.
+func (*LostChange) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_salvage_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LostChange) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *LostChange) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
+
 // The counts are of ingests.
 type TableSalvage struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -188,7 +251,7 @@ type TableSalvage struct {
 
 func (x *TableSalvage) Reset() {
 	*x = TableSalvage{}
-	mi := &file_proto_tamp_v1_salvage_proto_msgTypes[2]
+	mi := &file_proto_tamp_v1_salvage_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -200,7 +263,7 @@ func (x *TableSalvage) String() string {
 func (*TableSalvage) ProtoMessage() {}
 
 func (x *TableSalvage) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_salvage_proto_msgTypes[2]
+	mi := &file_proto_tamp_v1_salvage_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -213,7 +276,7 @@ func (x *TableSalvage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableSalvage.ProtoReflect.Descriptor instead.
 func (*TableSalvage) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_salvage_proto_rawDescGZIP(), []int{2}
+	return file_proto_tamp_v1_salvage_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TableSalvage) GetTable() string {
@@ -283,7 +346,7 @@ type EarlierUploadsRequest struct {
 
 func (x *EarlierUploadsRequest) Reset() {
 	*x = EarlierUploadsRequest{}
-	mi := &file_proto_tamp_v1_salvage_proto_msgTypes[3]
+	mi := &file_proto_tamp_v1_salvage_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -295,7 +358,7 @@ func (x *EarlierUploadsRequest) String() string {
 func (*EarlierUploadsRequest) ProtoMessage() {}
 
 func (x *EarlierUploadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_salvage_proto_msgTypes[3]
+	mi := &file_proto_tamp_v1_salvage_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -308,7 +371,7 @@ func (x *EarlierUploadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierUploadsRequest.ProtoReflect.Descriptor instead.
 func (*EarlierUploadsRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_salvage_proto_rawDescGZIP(), []int{3}
+	return file_proto_tamp_v1_salvage_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *EarlierUploadsRequest) GetRemove() bool {
@@ -328,7 +391,7 @@ type EarlierUploads struct {
 
 func (x *EarlierUploads) Reset() {
 	*x = EarlierUploads{}
-	mi := &file_proto_tamp_v1_salvage_proto_msgTypes[4]
+	mi := &file_proto_tamp_v1_salvage_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -340,7 +403,7 @@ func (x *EarlierUploads) String() string {
 func (*EarlierUploads) ProtoMessage() {}
 
 func (x *EarlierUploads) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_salvage_proto_msgTypes[4]
+	mi := &file_proto_tamp_v1_salvage_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -353,7 +416,7 @@ func (x *EarlierUploads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierUploads.ProtoReflect.Descriptor instead.
 func (*EarlierUploads) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_salvage_proto_rawDescGZIP(), []int{4}
+	return file_proto_tamp_v1_salvage_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *EarlierUploads) GetObjects() uint64 {
@@ -382,10 +445,15 @@ const file_proto_tamp_v1_salvage_proto_rawDesc = "" +
 	"\tas_newest\x18\x03 \x01(\bR\basNewest\x12\x17\n" +
 	"\agive_up\x18\x04 \x01(\bR\x06giveUp\x12%\n" +
 	"\x0eundo_deletions\x18\x05 \x01(\bR\rundoDeletions\x12\x1a\n" +
-	"\brepeated\x18\x06 \x01(\bR\brepeated\"Z\n" +
+	"\brepeated\x18\x06 \x01(\bR\brepeated\"\x89\x01\n" +
 	"\rSalvageReport\x12-\n" +
 	"\x06tables\x18\x01 \x03(\v2\x15.tamp.v1.TableSalvageR\x06tables\x12\x1a\n" +
-	"\bunlisted\x18\x02 \x01(\x04R\bunlisted\"\xdb\x01\n" +
+	"\bunlisted\x18\x02 \x01(\x04R\bunlisted\x12-\n" +
+	"\achanges\x18\x03 \x03(\v2\x13.tamp.v1.LostChangeR\achanges\"D\n" +
+	"\n" +
+	"LostChange\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12 \n" +
+	"\vdescription\x18\x02 \x01(\tR\vdescription\"\xdb\x01\n" +
 	"\fTableSalvage\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\x04R\tcommitted\x12\x12\n" +
@@ -413,21 +481,23 @@ func file_proto_tamp_v1_salvage_proto_rawDescGZIP() []byte {
 	return file_proto_tamp_v1_salvage_proto_rawDescData
 }
 
-var file_proto_tamp_v1_salvage_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_proto_tamp_v1_salvage_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_proto_tamp_v1_salvage_proto_goTypes = []any{
 	(*SalvageRequest)(nil),        // 0: tamp.v1.SalvageRequest
 	(*SalvageReport)(nil),         // 1: tamp.v1.SalvageReport
-	(*TableSalvage)(nil),          // 2: tamp.v1.TableSalvage
-	(*EarlierUploadsRequest)(nil), // 3: tamp.v1.EarlierUploadsRequest
-	(*EarlierUploads)(nil),        // 4: tamp.v1.EarlierUploads
+	(*LostChange)(nil),            // 2: tamp.v1.LostChange
+	(*TableSalvage)(nil),          // 3: tamp.v1.TableSalvage
+	(*EarlierUploadsRequest)(nil), // 4: tamp.v1.EarlierUploadsRequest
+	(*EarlierUploads)(nil),        // 5: tamp.v1.EarlierUploads
 }
 var file_proto_tamp_v1_salvage_proto_depIdxs = []int32{
-	2, // 0: tamp.v1.SalvageReport.tables:type_name -> tamp.v1.TableSalvage
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 0: tamp.v1.SalvageReport.tables:type_name -> tamp.v1.TableSalvage
+	2, // 1: tamp.v1.SalvageReport.changes:type_name -> tamp.v1.LostChange
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_salvage_proto_init() }
@@ -441,7 +511,7 @@ func file_proto_tamp_v1_salvage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_tamp_v1_salvage_proto_rawDesc), len(file_proto_tamp_v1_salvage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

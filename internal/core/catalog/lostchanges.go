@@ -1,0 +1,212 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A salvage repeats only ingests. So the catalog also remembers each operator's change until a settled link has it, and
+// a salvage names those that a takeover has left out. Their words are stored, so only a new level may change them.
+
+// Past this, the last change of a list stands for the rest.
+const maxChanges = 4096
+
+var (
+	changes     = registerRecord[wire.Changes]("changes", nil)
+	moreChanges = &tampv1.LostChange{Description: "more changes, which there was no room to remember"}
+)
+
+// A changeStamp differs after any command that has changed a table, the settings or the credentials, and not after a repeat.
+type changeStamp struct {
+	table                                 TableID
+	revision, lastRemoval, importedRuns   uint64
+	openDeletions                         int
+	lastTable, settings, credentialsStamp uint64
+}
+
+func (c *Catalog) stampFor(cmd *wire.Command) changeStamp {
+	s := changeStamp{table: c.TableOf(cmd), lastTable: c.lastTable, settings: c.Settings().GetRevision()}
+	if t := c.peek(s.table); t != nil {
+		s.revision, s.lastRemoval, s.importedRuns, s.openDeletions = t.revision, t.deletions.GetLastRequest(), t.importedRuns, len(t.deletions.GetOpen())
+	}
+	if cmd.GetCreateCredential() != nil {
+		s.credentialsStamp = c.Credentials().GetStamp()
+	}
+	return s
+}
+
+func (c *Catalog) applyAndRemember(cmd *wire.Command) *wire.Outcome {
+	shown := c.describeChange(cmd)
+	if shown == nil {
+		return c.apply(cmd)
+	}
+	before := c.stampFor(cmd)
+	outcome := c.apply(cmd)
+	if c.lastTable != before.lastTable {
+		c.noteNewTable(shown.Table)
+	}
+	if c.stampFor(cmd) != before {
+		c.rememberChange(shown)
+	}
+	return outcome
+}
+
+func (c *Catalog) rememberChange(shown *tampv1.LostChange) {
+	had := changes.get(c)
+	number := had.GetLineage().GetLast() + 1
+	next := &wire.Changes{Lineage: c.extended(had.GetLineage(), number, shown.Table+shown.Description), Unsettled: had.GetUnsettled(), Lost: had.GetLost()}
+	if i := slices.IndexFunc(next.Lost, func(lost *tampv1.LostChange) bool { return sameChange(lost, shown) }); i >= 0 {
+		next.Lost = slices.Concat(next.Lost[:i], next.Lost[i+1:])
+	}
+	if len(next.Unsettled) == maxChanges {
+		next.Unsettled, shown = slices.Clip(next.Unsettled[:maxChanges-1]), moreChanges
+	}
+	// Snapshots share the array, and see none of what is added to it.
+	next.Unsettled = append(next.Unsettled, &wire.Change{Shown: shown, Number: number, Link: c.chain.Next()})
+	changes.set(c, next)
+}
+
+func sameChange(a, b *tampv1.LostChange) bool {
+	return a.Table == b.Table && a.Description == b.Description
+}
+
+func (c *Catalog) changesAtSettle() {
+	had := changes.get(c)
+	isSettled := func(change *wire.Change) bool { return c.chain.IsSettled(change.Link) }
+	if len(had.GetUnsettled()) > 0 && isSettled(had.Unsettled[0]) {
+		changes.set(c, &wire.Changes{Lineage: had.Lineage, Unsettled: slices.DeleteFunc(slices.Clone(had.Unsettled), isSettled), Lost: had.Lost})
+	}
+}
+
+// inheritChanges lists, in a state that is being adopted, the changes that only the local one has.
+func (c *Catalog) inheritChanges(local *Catalog) {
+	had, theirs := changes.get(c), changes.get(local)
+	lost := slices.Clone(had.GetLost())
+	for _, brought := range theirs.GetLost() {
+		if !slices.ContainsFunc(had.GetLost(), func(listed *tampv1.LostChange) bool { return sameChange(listed, brought) }) {
+			lost = append(lost, brought)
+		}
+	}
+	shared, _ := parting(had.GetLineage(), theirs.GetLineage())
+	for _, change := range theirs.GetUnsettled() {
+		if change.Number > shared {
+			lost = append(lost, change.Shown)
+		}
+	}
+	if lost = slices.CompactFunc(lost, sameChange); len(lost) > maxChanges {
+		lost = append(lost[:maxChanges-1], moreChanges)
+	}
+	if len(lost) > 0 {
+		changes.set(c, &wire.Changes{Lineage: had.GetLineage(), Unsettled: had.GetUnsettled(), Lost: lost})
+	}
+}
+
+// lostChanges returns those of some tables, or all. Giving up forgets them, but for those of tables that still have ingests to salvage.
+func (c *Catalog) lostChanges(tables []string, giveUp bool) (asked []*tampv1.LostChange) {
+	had := changes.get(c)
+	var kept []*tampv1.LostChange
+	for _, change := range had.GetLost() {
+		isAsked := len(tables) == 0 || slices.Contains(tables, change.Table)
+		if isAsked {
+			asked = append(asked, change)
+		}
+		if !isAsked || slices.ContainsFunc(salvage.get(c).GetLists(), func(l *wire.LostIngests) bool { return l.Spec.GetName() == change.Table }) {
+			kept = append(kept, change)
+		}
+	}
+	if giveUp && len(asked) > 0 {
+		changes.set(c, &wire.Changes{Lineage: had.Lineage, Unsettled: had.Unsettled, Lost: kept})
+	}
+	return asked
+}
+
+// describeChange returns nil for a command that is no operator's change, or is acknowledged only once it is settled.
+func (c *Catalog) describeChange(cmd *wire.Command) *tampv1.LostChange {
+	if c.Level() < wire.Level4 || !c.HasStore() {
+		return nil
+	}
+	var text string
+	switch op := cmd.GetOp().(type) {
+	case *wire.Command_CreateTable:
+		text = "its creation"
+	case *wire.Command_DropTable:
+		text = "its drop"
+	case *wire.Command_Import:
+		if text = "an import"; op.Import.GetUndo() {
+			text = "the undoing of its imports"
+		}
+	case *wire.Command_CancelDeletion:
+		text = "the cancelling of a deletion of rows"
+	case *wire.Command_CreateCredential:
+		text = fmt.Sprintf("the creation or resuming of credential %q", op.CreateCredential.GetName())
+	case *wire.Command_Configure:
+		text = describeSettings(op.Configure.GetSettings())
+	case *wire.Command_AlterTable:
+		if t := c.peek(c.TableOf(cmd)); t != nil && !t.onlyMovesCutoff(op.AlterTable) {
+			text = describeAlter(op.AlterTable)
+		}
+	case *wire.Command_DeleteRows:
+		if t, d := c.peek(c.TableOf(cmd)), op.DeleteRows.GetDeletion(); t != nil {
+			open := &tampv1.Deletion{State: tampv1.DeletionState_DELETION_STATE_OPEN, Description: d.GetDescription(), Cells: clone(d.GetCells())}
+			return &tampv1.LostChange{Table: t.spec.GetName(), Description: describeRemoval(open)}
+		}
+	}
+	if text == "" {
+		return nil
+	}
+	return &tampv1.LostChange{Table: strings.Clone(TableNameOf(cmd)), Description: text}
+}
+
+// A phrase is part of a description, if it applies.
+type phrase struct {
+	applies bool
+	text    string
+}
+
+func joinPhrases(all []phrase) string {
+	var texts []string
+	for _, p := range all {
+		if p.applies {
+			texts = append(texts, p.text)
+		}
+	}
+	return strings.Join(texts, ", and ")
+}
+
+func describeAlter(req *tampv1.AlterTableRequest) string {
+	return joinPhrases([]phrase{
+		{req.Drop != nil, describeRemoval(&tampv1.Deletion{Cells: clone(req.Drop)})},
+		{req.Remove != nil, "the removal of the file " + req.Remove.GetPath()},
+		{req.FormatOptions != "" || req.Schema != "", "a change of its format options or columns"},
+		{req.Policy != nil, "a change of its policy"},
+		{req.Retention != nil, fmt.Sprintf("a change of its retention to %d s", req.Retention.GetSeconds())},
+		{req.Joining != nil, "a change of how it joins windows"},
+		{req.Downsampling != nil, "a change of its downsampling"},
+		{req.Iceberg != nil, "a change of how it is published"},
+		{req.GetMergingPaused(), "a pause of merging"},
+		{req.MergingPaused != nil && !*req.MergingPaused, "the resuming of merging"},
+		{req.GetDeletingPaused(), "a pause of deleting"},
+		{req.DeletingPaused != nil && !*req.DeletingPaused, "the resuming of deleting"},
+		{req.ResumeDeletions, "the resuming of its deletions of rows"},
+		{req.Exported != nil && !*req.Exported, "the end of its export"},
+		{req.Restored, "the end of its restore"},
+	})
+}
+
+func describeSettings(s *tampv1.Settings) string {
+	ms := func(name string, value uint64) phrase {
+		return phrase{value != 0, fmt.Sprintf("a change of --%s to %d ms", name, value)}
+	}
+	return joinPhrases([]phrase{
+		ms("lease", s.GetLeaseMs()), ms("delete-delay", s.GetDeleteDelayMs()), ms("verdict-memory", s.GetVerdictMemoryMs()), ms("no-progress", s.GetNoProgressMs()),
+		ms("max-pin", s.GetMaxPinMs()), ms("backup-every", s.GetBackupEveryMs()), ms("ship-every", s.GetShipEveryMs()),
+		{s.GetBackupsKept() != 0, fmt.Sprint("a change of --backups-kept to ", s.GetBackupsKept())},
+		{s.GetStore() != nil, "a change of the store's settings"},
+		{s.GetBlocked() != nil, "a change of which builds are blocked"},
+		{s != nil && s.BalancerPaused != nil, "a pause or the resuming of the balancer"},
+	})
+}
