@@ -62,7 +62,7 @@ type Chain struct {
 	// From level 4: the last silence that the shard has heard of, as in ChainStep.
 	SilentAfter string `protobuf:"bytes,61,opt,name=silent_after,json=silentAfter,proto3" json:"silent_after,omitempty"`
 	// From level 4: the last that each other shard has told shard 0 of. By rising shard.
-	Lags          []*Lag `protobuf:"bytes,62,rep,name=lags,proto3" json:"lags,omitempty"`
+	Lulls         []*Lull `protobuf:"bytes,62,rep,name=lulls,proto3" json:"lulls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -237,39 +237,38 @@ func (x *Chain) GetSilentAfter() string {
 	return ""
 }
 
-func (x *Chain) GetLags() []*Lag {
+func (x *Chain) GetLulls() []*Lull {
 	if x != nil {
-		return x.Lags
+		return x.Lulls
 	}
 	return nil
 }
 
-// A shard has changes that are not yet in the store. A restore would otherwise take it for idle.
-type Lag struct {
+// A shard has nothing more to save. Without this, a restore could not tell it from one that was cut off from the store.
+type Lull struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// This link, or any later one, has them.
-	Awaited string `protobuf:"bytes,2,opt,name=awaited,proto3" json:"awaited,omitempty"`
-	// The store's time, in Unix ms, at which it had last saved everything, or 0.
-	SavedMs       int64 `protobuf:"varint,3,opt,name=saved_ms,json=savedMs,proto3" json:"saved_ms,omitempty"`
+	// This link has every change that was acknowledged until this time, in Unix ms by the store's clock.
+	Link          string `protobuf:"bytes,2,opt,name=link,proto3" json:"link,omitempty"`
+	UntilMs       int64  `protobuf:"varint,3,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Lag) Reset() {
-	*x = Lag{}
+func (x *Lull) Reset() {
+	*x = Lull{}
 	mi := &file_internal_wire_chain_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Lag) String() string {
+func (x *Lull) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Lag) ProtoMessage() {}
+func (*Lull) ProtoMessage() {}
 
-func (x *Lag) ProtoReflect() protoreflect.Message {
+func (x *Lull) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_chain_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -281,28 +280,28 @@ func (x *Lag) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Lag.ProtoReflect.Descriptor instead.
-func (*Lag) Descriptor() ([]byte, []int) {
+// Deprecated: Use Lull.ProtoReflect.Descriptor instead.
+func (*Lull) Descriptor() ([]byte, []int) {
 	return file_internal_wire_chain_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *Lag) GetShard() uint32 {
+func (x *Lull) GetShard() uint32 {
 	if x != nil {
 		return x.Shard
 	}
 	return 0
 }
 
-func (x *Lag) GetAwaited() string {
+func (x *Lull) GetLink() string {
 	if x != nil {
-		return x.Awaited
+		return x.Link
 	}
 	return ""
 }
 
-func (x *Lag) GetSavedMs() int64 {
+func (x *Lull) GetUntilMs() int64 {
 	if x != nil {
-		return x.SavedMs
+		return x.UntilMs
 	}
 	return 0
 }
@@ -606,7 +605,7 @@ func (x *LinkDigest) GetDigest() uint64 {
 // Every step is safe against any delay or repetition. Its outcome has the shard's Chain.
 type ChainStep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Apart from ask, want, sibling, rollback, silent_after and lag, a step of another tenure does nothing.
+	// Apart from ask, want, sibling, rollback, silent_after and lull, a step of another tenure does nothing.
 	Tenure uint64 `protobuf:"fixed64,1,opt,name=tenure,proto3" json:"tenure,omitempty"`
 	// Types that are valid to be assigned to Step:
 	//
@@ -624,7 +623,7 @@ type ChainStep struct {
 	//	*ChainStep_Rollback
 	//	*ChainStep_Floor
 	//	*ChainStep_SilentAfter
-	//	*ChainStep_Lag
+	//	*ChainStep_Lull
 	Step isChainStep_Step `protobuf_oneof:"step"`
 	// With ask: a replica has had its first look in the epoch with this first counter. It changes no replicated state.
 	LookedInEpoch uint64 `protobuf:"varint,60,opt,name=looked_in_epoch,json=lookedInEpoch,proto3" json:"looked_in_epoch,omitempty"`
@@ -802,10 +801,10 @@ func (x *ChainStep) GetSilentAfter() string {
 	return ""
 }
 
-func (x *ChainStep) GetLag() *Lag {
+func (x *ChainStep) GetLull() *Lull {
 	if x != nil {
-		if x, ok := x.Step.(*ChainStep_Lag); ok {
-			return x.Lag
+		if x, ok := x.Step.(*ChainStep_Lull); ok {
+			return x.Lull
 		}
 	}
 	return nil
@@ -884,8 +883,8 @@ type ChainStep_SilentAfter struct {
 	SilentAfter string `protobuf:"bytes,61,opt,name=silent_after,json=silentAfter,proto3,oneof"`
 }
 
-type ChainStep_Lag struct {
-	Lag *Lag `protobuf:"bytes,62,opt,name=lag,proto3,oneof"`
+type ChainStep_Lull struct {
+	Lull *Lull `protobuf:"bytes,62,opt,name=lull,proto3,oneof"`
 }
 
 func (*ChainStep_Ask) isChainStep_Step() {}
@@ -916,7 +915,7 @@ func (*ChainStep_Floor) isChainStep_Step() {}
 
 func (*ChainStep_SilentAfter) isChainStep_Step() {}
 
-func (*ChainStep_Lag) isChainStep_Step() {}
+func (*ChainStep_Lull) isChainStep_Step() {}
 
 // Names a link, which ends with this entry.
 type Cut struct {
@@ -1241,7 +1240,7 @@ var File_internal_wire_chain_proto protoreflect.FileDescriptor
 
 const file_internal_wire_chain_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/chain.proto\x12\ttamp.wire\x1a\x19proto/tamp/v1/chain.proto\x1a\x1bproto/tamp/v1/cluster.proto\"\xa0\x05\n" +
+	"\x19internal/wire/chain.proto\x12\ttamp.wire\x1a\x19proto/tamp/v1/chain.proto\x1a\x1bproto/tamp/v1/cluster.proto\"\xa3\x05\n" +
 	"\x05Chain\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12$\n" +
 	"\x05store\x18\x02 \x01(\v2\x0e.tamp.v1.StoreR\x05store\x12)\n" +
@@ -1264,12 +1263,12 @@ const file_internal_wire_chain_proto_rawDesc = "" +
 	"\x05floor\x182 \x01(\tR\x05floor\x12\x17\n" +
 	"\aheld_up\x18\x1e \x01(\tR\x06heldUp\x12$\n" +
 	"\x0edoubt_ended_ms\x18< \x01(\x03R\fdoubtEndedMs\x12!\n" +
-	"\fsilent_after\x18= \x01(\tR\vsilentAfter\x12\"\n" +
-	"\x04lags\x18> \x03(\v2\x0e.tamp.wire.LagR\x04lags\"P\n" +
-	"\x03Lag\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
-	"\aawaited\x18\x02 \x01(\tR\aawaited\x12\x19\n" +
-	"\bsaved_ms\x18\x03 \x01(\x03R\asavedMs\"q\n" +
+	"\fsilent_after\x18= \x01(\tR\vsilentAfter\x12%\n" +
+	"\x05lulls\x18> \x03(\v2\x0f.tamp.wire.LullR\x05lulls\"K\n" +
+	"\x04Lull\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
+	"\x04link\x18\x02 \x01(\tR\x04link\x12\x19\n" +
+	"\buntil_ms\x18\x03 \x01(\x03R\auntilMs\"q\n" +
 	"\x06Lapsed\x12\x16\n" +
 	"\x06bounds\x18\x01 \x03(\x04R\x06bounds\x12.\n" +
 	"\bsilences\x18\x02 \x03(\v2\x12.tamp.wire.SilenceR\bsilences\x12\x1f\n" +
@@ -1289,7 +1288,7 @@ const file_internal_wire_chain_proto_rawDesc = "" +
 	"\n" +
 	"LinkDigest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xe3\x04\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xe6\x04\n" +
 	"\tChainStep\x12\x16\n" +
 	"\x06tenure\x18\x01 \x01(\x06R\x06tenure\x12\x12\n" +
 	"\x03ask\x18\x02 \x01(\bH\x00R\x03ask\x12\x14\n" +
@@ -1306,8 +1305,8 @@ const file_internal_wire_chain_proto_rawDesc = "" +
 	"\acompare\x18\f \x01(\bH\x00R\acompare\x121\n" +
 	"\brollback\x18\r \x01(\v2\x13.tamp.wire.RollbackH\x00R\brollback\x12\x16\n" +
 	"\x05floor\x182 \x01(\tH\x00R\x05floor\x12#\n" +
-	"\fsilent_after\x18= \x01(\tH\x00R\vsilentAfter\x12\"\n" +
-	"\x03lag\x18> \x01(\v2\x0e.tamp.wire.LagH\x00R\x03lag\x12&\n" +
+	"\fsilent_after\x18= \x01(\tH\x00R\vsilentAfter\x12%\n" +
+	"\x04lull\x18> \x01(\v2\x0f.tamp.wire.LullH\x00R\x04lull\x12&\n" +
 	"\x0flooked_in_epoch\x18< \x01(\x04R\rlookedInEpochB\x06\n" +
 	"\x04step\"y\n" +
 	"\x03Cut\x12\x12\n" +
@@ -1349,7 +1348,7 @@ func file_internal_wire_chain_proto_rawDescGZIP() []byte {
 var file_internal_wire_chain_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_wire_chain_proto_goTypes = []any{
 	(*Chain)(nil),      // 0: tamp.wire.Chain
-	(*Lag)(nil),        // 1: tamp.wire.Lag
+	(*Lull)(nil),       // 1: tamp.wire.Lull
 	(*Lapsed)(nil),     // 2: tamp.wire.Lapsed
 	(*Silence)(nil),    // 3: tamp.wire.Silence
 	(*Epoch)(nil),      // 4: tamp.wire.Epoch
@@ -1372,7 +1371,7 @@ var file_internal_wire_chain_proto_depIdxs = []int32{
 	6,  // 3: tamp.wire.Chain.agreed:type_name -> tamp.wire.LinkDigest
 	15, // 4: tamp.wire.Chain.rival:type_name -> tamp.v1.Rival
 	5,  // 5: tamp.wire.Chain.rollbacks:type_name -> tamp.wire.Rollback
-	1,  // 6: tamp.wire.Chain.lags:type_name -> tamp.wire.Lag
+	1,  // 6: tamp.wire.Chain.lulls:type_name -> tamp.wire.Lull
 	3,  // 7: tamp.wire.Lapsed.silences:type_name -> tamp.wire.Silence
 	8,  // 8: tamp.wire.ChainStep.cut:type_name -> tamp.wire.Cut
 	9,  // 9: tamp.wire.ChainStep.settled:type_name -> tamp.wire.Settled
@@ -1381,7 +1380,7 @@ var file_internal_wire_chain_proto_depIdxs = []int32{
 	10, // 12: tamp.wire.ChainStep.sibling:type_name -> tamp.wire.Sibling
 	14, // 13: tamp.wire.ChainStep.enter:type_name -> tamp.v1.ChainPhase
 	5,  // 14: tamp.wire.ChainStep.rollback:type_name -> tamp.wire.Rollback
-	1,  // 15: tamp.wire.ChainStep.lag:type_name -> tamp.wire.Lag
+	1,  // 15: tamp.wire.ChainStep.lull:type_name -> tamp.wire.Lull
 	16, // [16:16] is the sub-list for method output_type
 	16, // [16:16] is the sub-list for method input_type
 	16, // [16:16] is the sub-list for extension type_name
@@ -1409,7 +1408,7 @@ func file_internal_wire_chain_proto_init() {
 		(*ChainStep_Rollback)(nil),
 		(*ChainStep_Floor)(nil),
 		(*ChainStep_SilentAfter)(nil),
-		(*ChainStep_Lag)(nil),
+		(*ChainStep_Lull)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

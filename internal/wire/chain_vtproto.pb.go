@@ -51,9 +51,9 @@ func (m *Chain) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Lags) > 0 {
-		for iNdEx := len(m.Lags) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Lags[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.Lulls) > 0 {
+		for iNdEx := len(m.Lulls) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Lulls[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -263,7 +263,7 @@ func (m *Chain) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Lag) MarshalVT() (dAtA []byte, err error) {
+func (m *Lull) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -276,12 +276,12 @@ func (m *Lag) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Lag) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Lull) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Lag) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Lull) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -293,15 +293,15 @@ func (m *Lag) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.SavedMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SavedMs))
+	if m.UntilMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntilMs))
 		i--
 		dAtA[i] = 0x18
 	}
-	if len(m.Awaited) > 0 {
-		i -= len(m.Awaited)
-		copy(dAtA[i:], m.Awaited)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Awaited)))
+	if len(m.Link) > 0 {
+		i -= len(m.Link)
+		copy(dAtA[i:], m.Link)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Link)))
 		i--
 		dAtA[i] = 0x12
 	}
@@ -898,15 +898,15 @@ func (m *ChainStep_SilentAfter) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	dAtA[i] = 0xea
 	return len(dAtA) - i, nil
 }
-func (m *ChainStep_Lag) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ChainStep_Lull) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ChainStep_Lag) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ChainStep_Lull) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.Lag != nil {
-		size, err := m.Lag.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Lull != nil {
+		size, err := m.Lull.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1300,8 +1300,8 @@ func (m *Chain) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if len(m.Lags) > 0 {
-		for _, e := range m.Lags {
+	if len(m.Lulls) > 0 {
+		for _, e := range m.Lulls {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -1310,7 +1310,7 @@ func (m *Chain) SizeVT() (n int) {
 	return n
 }
 
-func (m *Lag) SizeVT() (n int) {
+func (m *Lull) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1319,12 +1319,12 @@ func (m *Lag) SizeVT() (n int) {
 	if m.Shard != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Shard))
 	}
-	l = len(m.Awaited)
+	l = len(m.Link)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.SavedMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SavedMs))
+	if m.UntilMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UntilMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1610,14 +1610,14 @@ func (m *ChainStep_SilentAfter) SizeVT() (n int) {
 	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
-func (m *ChainStep_Lag) SizeVT() (n int) {
+func (m *ChainStep_Lull) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Lag != nil {
-		l = m.Lag.SizeVT()
+	if m.Lull != nil {
+		l = m.Lull.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -2345,7 +2345,7 @@ func (m *Chain) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 62:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Lags", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Lulls", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2372,8 +2372,8 @@ func (m *Chain) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Lags = append(m.Lags, &Lag{})
-			if err := m.Lags[len(m.Lags)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.Lulls = append(m.Lulls, &Lull{})
+			if err := m.Lulls[len(m.Lulls)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2399,7 +2399,7 @@ func (m *Chain) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Lag) UnmarshalVT(dAtA []byte) error {
+func (m *Lull) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2422,10 +2422,10 @@ func (m *Lag) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Lag: wiretype end group for non-group")
+			return fmt.Errorf("proto: Lull: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Lag: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Lull: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -2449,7 +2449,7 @@ func (m *Lag) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Awaited", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Link", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -2477,13 +2477,13 @@ func (m *Lag) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Awaited = string(dAtA[iNdEx:postIndex])
+			m.Link = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SavedMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field UntilMs", wireType)
 			}
-			m.SavedMs = 0
+			m.UntilMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2493,7 +2493,7 @@ func (m *Lag) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.SavedMs |= int64(b&0x7F) << shift
+				m.UntilMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3598,7 +3598,7 @@ func (m *ChainStep) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 62:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Lag", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Lull", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3625,16 +3625,16 @@ func (m *ChainStep) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Step.(*ChainStep_Lag); ok {
-				if err := oneof.Lag.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Step.(*ChainStep_Lull); ok {
+				if err := oneof.Lull.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &Lag{}
+				v := &Lull{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Step = &ChainStep_Lag{Lag: v}
+				m.Step = &ChainStep_Lull{Lull: v}
 			}
 			iNdEx = postIndex
 		default:

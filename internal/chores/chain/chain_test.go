@@ -41,7 +41,7 @@ func must[T any](value T, err error) T {
 func newWriter(t *testing.T) *writer {
 	t.Parallel()
 	objects := memstore.New()
-	w := &writer{T: t, Folder: Folder{chores.Machine{}, objects, "tamp", 0xabc, 0}, objects: objects, state: catalog.New(0, 1, nil)}
+	w := &writer{T: t, Folder: Folder{Env: chores.Machine{}, Store: objects, Root: "tamp", ID: 0xabc, Shard: 0}, objects: objects, state: catalog.New(0, 1, nil)}
 	w.claim()
 	w.link(1)
 	w.checkpoint()

@@ -38,7 +38,7 @@ func testContract(t *testing.T, config *tampv1.Store) {
 		t.Errorf("the check left %v", left)
 	}
 	// Of two writers that each claim and then look, never do both pass.
-	f := Folder{chores.Machine{}, store, "tamp", 1, 0}
+	f := Folder{Env: chores.Machine{}, Store: store, Root: "tamp", ID: 1, Shard: 0}
 	for turn := range uint64(50) {
 		var errs [2]error
 		var racers sync.WaitGroup

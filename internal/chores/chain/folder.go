@@ -30,6 +30,8 @@ type Folder struct {
 	Root  string
 	ID    uint64
 	Shard uint32
+	// GivesUpCommits has LoadAt take a shard for idle before a restore, though nothing shows that it was.
+	GivesUpCommits bool
 }
 
 // Prefix starts the path of every object of the chains under a root.

@@ -6,34 +6,17 @@ import (
 	"fmt"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
-	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
-// A shard writes no link while it is idle, and none while the store is out of its reach. Only the other shards tell the two
-// apart: shard 0 is never idle, so the cluster's history ends where the last shard's does. And each of the others
-// tells shard 0 when it has changes to save.
-
-// Shard 0 has stalled if its link is this late.
-const stallMs = 5000
-
-// WholeUntil returns the time until which a shard's last link is known to have all its changes, in a history that ran until endMs.
-// It takes the last link of shard 0 too, and the state there.
-func WholeUntil(last, ofFirst *wire.LinkHeader, first chainstate.State, endMs int64) int64 {
-	if ofFirst.GetTimeMs()+int64(ofFirst.GetBeatMs())+stallMs < endMs {
-		endMs = max(last.GetTimeMs(), ofFirst.GetTimeMs())
-	}
-	if wholeMs, lags := first.LagAfter(last); lags {
-		return min(wholeMs, endMs)
-	}
-	return endMs
-}
+// A shard writes no link while it is idle, and none while the store is out of its reach. So an idle one says so to shard 0,
+// which is never idle. After its last link, a shard's state is known only for as long as shard 0's links tell of such a lull.
 
 // checkIdle refuses a time after a shard's last link before a restore, if the shard may have had more to save by then.
 func (f Folder) checkIdle(ctx context.Context, last *wire.LinkHeader, timeMs int64) error {
 	return f.OfShard(catalog.ClusterShard).atEndOfLog(ctx, timeMs, func(s *search, g goal) error {
-		first, end, err := s.load(ctx, g, nil)
-		if err == nil && WholeUntil(last, end.Header, first.Chain(), timeMs) < timeMs {
+		first, _, err := s.load(ctx, g, nil)
+		if err == nil && first.Chain().WholeUntil(last) < timeMs {
 			return ErrOutOfReach
 		}
 		return err
@@ -92,7 +75,7 @@ func (s *search) checkGap(ctx context.Context, link *wire.LinkHeader, timeMs int
 		err = s.checkTime(ctx, link.GetShards(), timeMs)
 	}
 	// The very end of a history stands for its heads.
-	if err == nil && restored && !errors.Is(s.checkTime(ctx, link.GetShards(), timeMs+1), ErrOutOfReach) {
+	if err == nil && restored && !s.GivesUpCommits && !errors.Is(s.checkTime(ctx, link.GetShards(), timeMs+1), ErrOutOfReach) {
 		err = s.checkIdle(ctx, previous, timeMs)
 	}
 	if err == nil && !restored || errors.Is(err, ErrOutOfReach) {

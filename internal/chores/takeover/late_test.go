@@ -1,15 +1,12 @@
 package takeover_test
 
 import (
-	"errors"
 	"fmt"
-	"maps"
 	"testing"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
-	"github.com/quarrystone/tamp/internal/proof/known"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -59,8 +56,7 @@ func TestAShardThatHasCaughtUpPassesForIdleAgain(t *testing.T) {
 	})
 }
 
-// The shard has had no time to tell shard 0.
-func TestKnownBugATimeJustBeforeTheLossLacksACommitThatNoLinkTellsOf(t *testing.T) {
+func TestATimeJustBeforeTheLossIsRefusedUnlessEveryShardIsKnownToHaveSavedIt(t *testing.T) {
 	t.Parallel()
 	inEstate(t, func(e *estate) {
 		saved := e.tables()
@@ -71,11 +67,9 @@ func TestKnownBugATimeJustBeforeTheLossLacksACommitThatNoLinkTellsOf(t *testing.
 		time.Sleep(10 * time.Millisecond)
 		must(e.T, chores.Settle(e.T.Context(), e, 0))
 		e.cutPower()
-		var wrong error
-		if e.restore(e.at(then)) == nil && maps.Equal(e.tables(), saved) {
-			wrong = errors.New("an earlier state passes for that time's")
-		}
-		known.Bug(e.T, wrong)
+		wantRefusal(e.T, e.restore(e.at(then)), "unless you add --give-up-commits")
+		must(e.T, e.takeOver(&tampv1.TakeoverRequest{GiveUpCommits: true}))
+		e.wantTables(saved)
 	})
 }
 

@@ -261,6 +261,7 @@ func (p *plan) loadPoint(ctx context.Context, shard uint32, from place, head *ca
 	if p.point.backup != nil {
 		return p.vault().Load(ctx, p.backup, shard)
 	}
+	from.GivesUpCommits = p.req.GetGiveUpCommits()
 	return from.OfShard(shard).LoadAt(ctx, p.point.atMs, chain.Name(head.Chain().LastNamed()))
 }
 

@@ -198,7 +198,7 @@ func (p *plan) refuseUnfinishedRestore() error {
 	return nil
 }
 
-// refuseLateTime refuses a time after every head, or after that of a shard which had more to save. Each alone would pass for idle since its own.
+// refuseLateTime refuses a time after every head, or after that of a shard which is not known to have been idle.
 func (p *plan) refuseLateTime() error {
 	var lastMs int64
 	for _, s := range p.known() {
@@ -210,7 +210,7 @@ func (p *plan) refuseLateTime() error {
 		if first == nil || p.req.GetGiveUpCommits() || p.point.atMs == unfinished(p.rewinds()).GetFromMs() {
 			break
 		}
-		if wholeMs := chain.WholeUntil(s.head.Header, first.head.Header, first.chain, lastMs); wholeMs < endMs {
+		if wholeMs := first.chain.WholeUntil(s.head.Header); wholeMs < endMs {
 			endMs, why = wholeMs, fmt.Sprintf("shard %d may have had commits that it could not save, so unless you add --give-up-commits, ", s.shard)
 		}
 	}

@@ -18,7 +18,7 @@ func init() {
 	register[*wire.Command_Chain]((*wire.Command).GetChain, command[*wire.ChainStep]{
 		check: rules.CheckChainStep, apply: (*Catalog).chainStep,
 		level: func(step *wire.ChainStep) uint32 {
-			if step.GetLag() != nil || step.GetSilentAfter() != "" {
+			if step.GetLull() != nil || step.GetSilentAfter() != "" {
 				return wire.Level4
 			}
 			return 0

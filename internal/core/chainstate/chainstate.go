@@ -202,8 +202,8 @@ func (s State) Step(step *wire.ChainStep) State {
 		return s.Want()
 	case *wire.ChainStep_Sibling:
 		return s.noteSibling(op.Sibling)
-	case *wire.ChainStep_Lag:
-		return s.hearOfLag(op.Lag)
+	case *wire.ChainStep_Lull:
+		return s.hearOfLull(op.Lull)
 	}
 	if step.GetTenure() != s.GetTenure() {
 		return s

@@ -17,26 +17,25 @@ func (s State) HearOfSilence(after string) State {
 	return s.with(func(c *wire.Chain) { c.SilentAfter = after })
 }
 
-func (s State) findLag(shard uint32) (int, bool) {
-	return slices.BinarySearchFunc(s.GetLags(), shard, func(l *wire.Lag, shard uint32) int { return cmp.Compare(l.GetShard(), shard) })
+func (s State) findLull(shard uint32) (int, bool) {
+	return slices.BinarySearchFunc(s.GetLulls(), shard, func(l *wire.Lull, shard uint32) int { return cmp.Compare(l.GetShard(), shard) })
 }
 
-// hearOfLag gives the same state in whichever order a shard's leaders are heard.
-func (s State) hearOfLag(news *wire.Lag) State {
-	lags := slices.Clone(s.GetLags())
-	i, known := s.findLag(news.GetShard())
+// hearOfLull gives the same state in whichever order a shard's leaders are heard.
+func (s State) hearOfLull(news *wire.Lull) State {
+	lulls := slices.Clone(s.GetLulls())
+	i, known := s.findLull(news.GetShard())
 	if !known {
-		lags = slices.Insert(lags, i, nil)
+		lulls = slices.Insert(lulls, i, nil)
 	}
-	lags[i] = &wire.Lag{Shard: news.GetShard(), Awaited: max(lags[i].GetAwaited(), news.GetAwaited()), SavedMs: max(lags[i].GetSavedMs(), news.GetSavedMs())}
-	return s.with(func(c *wire.Chain) { c.Lags = lags })
+	lulls[i] = &wire.Lull{Shard: news.GetShard(), Link: max(lulls[i].GetLink(), news.GetLink()), UntilMs: max(lulls[i].GetUntilMs(), news.GetUntilMs())}
+	return s.with(func(c *wire.Chain) { c.Lulls = lulls })
 }
 
-// LagAfter is for shard 0. It reports whether another shard had changes beyond one of its links, and until when that link had all.
-func (s State) LagAfter(link *wire.LinkHeader) (wholeMs int64, lags bool) {
-	i, known := s.findLag(link.GetShard())
-	if !known || link.GetName() >= s.GetLags()[i].GetAwaited() {
-		return 0, false
+// WholeUntil is for shard 0. It returns the time until which a link of any shard is known to have all of that shard's changes.
+func (s State) WholeUntil(link *wire.LinkHeader) int64 {
+	if i, known := s.findLull(link.GetShard()); known && link.GetName() >= s.GetLulls()[i].GetLink() {
+		return max(link.GetTimeMs(), s.GetLulls()[i].GetUntilMs())
 	}
-	return max(link.GetTimeMs(), s.GetLags()[i].GetSavedMs()), true
+	return link.GetTimeMs()
 }
