@@ -884,7 +884,9 @@ type ReplicaMessage struct {
 	// The latest generation that the sender knows of each seat, by rising id.
 	Generations []*Generation `protobuf:"bytes,12,rep,name=generations,proto3" json:"generations,omitempty"`
 	// With a ballot: the sender's term.
-	BallotTerm    uint64 `protobuf:"varint,201,opt,name=ballot_term,json=ballotTerm,proto3" json:"ballot_term,omitempty"`
+	BallotTerm uint64 `protobuf:"varint,201,opt,name=ballot_term,json=ballotTerm,proto3" json:"ballot_term,omitempty"`
+	// As far as the sender knows, the whole group has been stopped or paused, and may have been replaced.
+	Lapsed        bool `protobuf:"varint,16,opt,name=lapsed,proto3" json:"lapsed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1102,6 +1104,13 @@ func (x *ReplicaMessage) GetBallotTerm() uint64 {
 		return x.BallotTerm
 	}
 	return 0
+}
+
+func (x *ReplicaMessage) GetLapsed() bool {
+	if x != nil {
+		return x.Lapsed
+	}
+	return false
 }
 
 type isReplicaMessage_Body interface {
@@ -2090,7 +2099,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\n" +
 	"SyncMarker\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x14\n" +
-	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\x9f\a\n" +
+	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\xb7\a\n" +
 	"\x0eReplicaMessage\x12)\n" +
 	"\x04from\x18\x01 \x01(\v2\x15.tamp.wire.GenerationR\x04from\x12%\n" +
 	"\x02to\x18\x02 \x01(\v2\x15.tamp.wire.GenerationR\x02to\x12,\n" +
@@ -2116,7 +2125,8 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\bpunctual\x18\v \x01(\bR\bpunctual\x127\n" +
 	"\vgenerations\x18\f \x03(\v2\x15.tamp.wire.GenerationR\vgenerations\x12 \n" +
 	"\vballot_term\x18\xc9\x01 \x01(\x04R\n" +
-	"ballotTermB\x06\n" +
+	"ballotTerm\x12\x16\n" +
+	"\x06lapsed\x18\x10 \x01(\bR\x06lapsedB\x06\n" +
 	"\x04body\"\x80\x01\n" +
 	"\x06Ballot\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +

@@ -50,6 +50,8 @@ type Config struct {
 	Seed uint64
 	// SnapshotFloor is the fewest bytes of log between two snapshots. Zero means 64 MiB.
 	SnapshotFloor uint64
+	// Lapses is set if another group could take this one's place. See lapse.go.
+	Lapses bool
 }
 
 // Boot is what the member holds when it starts. The zero Boot is an empty disk, which is also what

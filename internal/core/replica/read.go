@@ -46,7 +46,7 @@ func (r *Replica) Read(now time.Duration, done func(error)) {
 func (r *Replica) askForReads() {
 	q := &r.reads
 	// Raft checks this for itself, except in a group of one, whose commit index may be old after a boot.
-	unsure := r.leads() && r.log.commit < r.election.first.Index
+	unsure := r.leads() && (r.log.commit < r.election.first.Index || r.lapse.lasts)
 	if q.confirmed == len(q.queue) || r.election.leader == raft.None || unsure {
 		return
 	}
@@ -66,7 +66,7 @@ func (r *Replica) askForReads() {
 // In a group of three it needs no round of heartbeats. The follower was in this term after its reads began, and this
 // leader still is. Any later leader needs one of the two, so it had committed nothing when those reads began.
 func (r *Replica) receiveRead(p *peer, m *wire.RaftMessage) {
-	if !r.leads() {
+	if !r.leads() || r.lapse.lasts {
 		return
 	}
 	r.releaseNotice(p)

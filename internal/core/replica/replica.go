@@ -50,6 +50,7 @@ type Replica struct {
 	snapshots snapshots
 	mending   mending
 	reads     reads
+	lapse     lapse
 
 	// What Flush hands to Env.
 	outbox []envelope
@@ -104,7 +105,7 @@ type envelope struct {
 }
 
 // New starts a replica from what its disk holds.
-func New(_ time.Duration, cfg Config, boot Boot, env Env, m Machine) *Replica {
+func New(now time.Duration, cfg Config, boot Boot, env Env, m Machine) *Replica {
 	if cfg.SnapshotFloor == 0 {
 		cfg.SnapshotFloor = defaultSnapshotFloor
 	}
@@ -138,6 +139,7 @@ func New(_ time.Duration, cfg Config, boot Boot, env Env, m Machine) *Replica {
 	r.disk = disk{boot: r.random.Uint64(), last: r.log.handed, synced: r.log.handed, snapshot: r.log.snapshot}
 	r.applier = applier{index: r.log.base.Index, booted: r.log.commit, timeline: r.log.snapshot.GetEra(), copied: r.log.snapshot.GetCopied()}
 	r.reads.batch = r.random.Uint64()
+	r.lapse = lapse{number: 1, lasts: cfg.Lapses, ledAt: now}
 	r.mending = mending{damaged: boot.Stateless, stateless: boot.Stateless}
 	if r.log.snapshot != nil && !boot.Stateless {
 		m.Restore(boot.Snapshot)
@@ -176,6 +178,7 @@ func (r *Replica) boot(state *wire.DiskState, marker *wire.SyncMarker) {
 // Tick advances the timers by one TickInterval.
 func (r *Replica) Tick(now time.Duration) {
 	r.ticks++
+	r.Lapse(now)
 	r.reads.now = now
 	r.lateness.Tick(now)
 	r.tickRecovery()
@@ -196,7 +199,7 @@ func (r *Replica) Tick(now time.Duration) {
 }
 
 // Receive takes a message from another member.
-func (r *Replica) Receive(_ time.Duration, from uint64, m *wire.ReplicaMessage) {
+func (r *Replica) Receive(now time.Duration, from uint64, m *wire.ReplicaMessage) {
 	r.growTo(tampv1.Growth(m.GetGrowth()))
 	if m.GetFrom() == nil {
 		r.receiveFromOutside(from, m)
@@ -209,6 +212,7 @@ func (r *Replica) Receive(_ time.Duration, from uint64, m *wire.ReplicaMessage) 
 	r.learnAll(m.GetGenerations())
 	p.replaying, p.punctual, p.late = m.GetReplaying(), m.GetPunctual(), m.GetLate()
 	r.measure(p, m)
+	r.hearOfLapse(now, m)
 	switch body := m.GetBody().(type) {
 	case *wire.ReplicaMessage_Raft:
 		r.receiveRaft(p, body.Raft)
@@ -234,12 +238,14 @@ func (r *Replica) Receive(_ time.Duration, from uint64, m *wire.ReplicaMessage) 
 }
 
 // Flush hands out messages and writes. It applies nothing.
-func (r *Replica) Flush(_ time.Duration) {
+func (r *Replica) Flush(now time.Duration) {
+	lapsed := r.Lapse(now) != 0
 	r.askForReads()
 	w := r.nextWrite()
 	// A leader's appends leave before its own write starts, so that the syncs overlap.
 	for _, e := range r.outbox {
 		if e.to != 0 { // An added seat's holder may not be known yet.
+			e.message.Lapsed = lapsed
 			r.env.Send(e.to, e.message)
 		}
 	}

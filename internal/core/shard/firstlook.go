@@ -9,17 +9,36 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// Status warns of a first look that has taken this long.
-const firstLookPatience = 3 * time.Second
+const (
+	// Status warns of a first look that has taken this long.
+	firstLookPatience = 3 * time.Second
+	// After a lapse, a store that has not answered by then counts as down.
+	lapsePatience = 20 * time.Second
+)
 
 // mayBeStale reports whether this replica awaits its first look at the store after a cold start.
 func (s *Shard) mayBeStale() bool {
 	return s.catalog.AwaitsLook() || !s.catalog.KnowsLife(s.replica.Generation()) && s.catalog.BeginsEpoch(s.replica.Generations())
 }
 
+// mustLook is mayBeStale for commands. After a lapse, the replica itself holds back reads.
+func (l *leader) mustLook() bool { return l.replica.Lapse(l.now) != 0 || l.mayBeStale() }
+
+// reviewLapse has the shipper look at the store after one, and ends it once that is done or needless.
+func (l *leader) reviewLapse() {
+	lapse := l.replica.Lapse(l.now)
+	if lapse != l.lapse {
+		l.lapse, l.lapseFoundAt = lapse, l.now
+	}
+	if chain := l.catalog.Chain(); lapse != 0 && (l.outbox.LookedAfter == lapse || l.now-l.lapseFoundAt >= lapsePatience || chain.GetNamed() == 0 || !chain.MayRead() || l.mayBeStale()) {
+		l.replica.EndLapse(lapse)
+	}
+	l.outbox.Lapse = l.replica.Lapse(l.now)
+}
+
 // awaitsFirstLook reports whether a request must.
 func (l *leader) awaitsFirstLook(r *request) bool {
-	if len(l.early) == 0 && !l.mayBeStale() {
+	if len(l.early) == 0 && !l.mustLook() {
 		return false
 	}
 	_, hasToken := r.Token()
@@ -30,7 +49,7 @@ func (l *leader) awaitsFirstLook(r *request) bool {
 func (l *leader) tickFirstLook() {
 	early := l.early
 	l.early = nil
-	if !l.mayBeStale() {
+	if l.reviewLapse(); !l.mustLook() {
 		for _, w := range early {
 			l.take(w.request)
 		}
@@ -49,6 +68,7 @@ func (l *leader) tickFirstLook() {
 }
 
 func (s *Shard) describeFirstLook(status *tampv1.ChainStatus) {
+	status.AwaitsLook = s.leader != nil && (s.outbox.Lapse != 0 || s.mayBeStale())
 	if s.leader != nil && s.leader.staleFor >= firstLookPatience && s.mayBeStale() {
 		status.Late = true
 		status.Trouble = "after a cold start, no table is served until the store has been read: " + cmp.Or(status.Trouble, "it has not answered")

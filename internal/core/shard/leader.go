@@ -44,7 +44,10 @@ type leader struct {
 	claims   []request
 	early    []withheld    // They await the first look.
 	staleFor time.Duration // How long this leader has awaited it.
-	offers   []*wire.Offer // The latest.
+	// The lapse that it last found its replica in, and when.
+	lapse        uint64
+	lapseFoundAt time.Duration
+	offers       []*wire.Offer // The latest.
 	// cutAllowed lasts from AllowCut until all that waited is in entries.
 	cutAllowed bool
 	// The next entry is logged even if it is empty.
@@ -332,7 +335,7 @@ func (l *leader) appendLives(requests []request) []request {
 // appendGrants plans as late as it can: a job is formed only here, for a slot that is free.
 func (l *leader) appendGrants(requests []request) []request {
 	n := min(len(l.claims), entryLimit.Items)
-	throttled := n > 0 && (l.mayBeStale() || l.dispatcher.Throttle(l.backlog()) != "")
+	throttled := n > 0 && (l.mustLook() || l.dispatcher.Throttle(l.backlog()) != "")
 	served := 0
 	// The grant that starts a large merge lists its parts, so grants are limited in bytes and work too. Other claims wait for the next entry.
 	for taken := (batcher.Size{}); served < n && !taken.Reaches(entryLimit); served++ {

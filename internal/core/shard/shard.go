@@ -86,6 +86,7 @@ func New(now time.Duration, cfg Config, boot replica.Boot, env Env) *Shard {
 	s.keepRemains(boot)
 	cfg.Replica.Shards, cfg.Replica.Seats = cfg.Genesis.GetShards(), cfg.Placement.GetShards()[cfg.Shard].GetSeats()
 	cfg.Replica.Spread = uint64(cfg.Shard) / uint64(len(cfg.Genesis.GetMembers()))
+	cfg.Replica.Lapses = cfg.Genesis.GetSettings().GetStore().GetEndpoint() != ""
 	s.replica = replica.New(now, cfg.Replica, boot, env, machine{s})
 	return s
 }
@@ -300,6 +301,7 @@ func (m machine) Lead(term uint64) {
 	raised := m.raiseLevel()
 	m.leader, m.outbox.Term = newLeader(m.Shard, term), term
 	m.leader.owesEntry = raised
+	m.leader.reviewLapse()
 	m.dispatcher.SetTime(m.now)
 	m.dispatcher.Lead()
 }

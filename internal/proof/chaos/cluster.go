@@ -178,6 +178,8 @@ func (c *cluster) whole(ctx context.Context) ([]*tampv1.NodeStatus, error) {
 			c.snapshots[replica] = count
 			if shard.GetState() == tampv1.ReplicaState_REPLICA_STATE_RECOVERING || shard.GetLeader() == 0 {
 				errs[i] = fmt.Errorf("member %d is %v in shard %d, with no leader or no state: %s", status.GetId(), shard.GetState(), shard.GetShard(), shard.GetRecovery())
+			} else if shard.GetChain().GetAwaitsLook() {
+				errs[i] = fmt.Errorf("shard %d has yet to look at the store, after an outage of all its replicas", shard.GetShard())
 			}
 		}
 		if errs[i] == nil && !status.GetReady() {

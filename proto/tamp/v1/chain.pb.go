@@ -179,7 +179,9 @@ type ChainStatus struct {
 	// In the phase MIGRATING: why the shard waits for an operator, if it does.
 	HeldUp string `protobuf:"bytes,30,opt,name=held_up,json=heldUp,proto3" json:"held_up,omitempty"`
 	// The address of a store that the shard has left with no seal, if another copy of the cluster has gone on there. Only the leader knows.
-	ForkedIn      string `protobuf:"bytes,31,opt,name=forked_in,json=forkedIn,proto3" json:"forked_in,omitempty"`
+	ForkedIn string `protobuf:"bytes,31,opt,name=forked_in,json=forkedIn,proto3" json:"forked_in,omitempty"`
+	// The leader serves no table until it has looked at the store.
+	AwaitsLook    bool `protobuf:"varint,70,opt,name=awaits_look,json=awaitsLook,proto3" json:"awaits_look,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -305,6 +307,13 @@ func (x *ChainStatus) GetForkedIn() string {
 	return ""
 }
 
+func (x *ChainStatus) GetAwaitsLook() bool {
+	if x != nil {
+		return x.AwaitsLook
+	}
+	return false
+}
+
 var File_proto_tamp_v1_chain_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_chain_proto_rawDesc = "" +
@@ -313,7 +322,7 @@ const file_proto_tamp_v1_chain_proto_rawDesc = "" +
 	"\x05Rival\x12\x12\n" +
 	"\x04link\x18\x01 \x01(\tR\x04link\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\tR\x06writer\x12\"\n" +
-	"\rsince_unix_ms\x18\x03 \x01(\x04R\vsinceUnixMs\"\x9f\x03\n" +
+	"\rsince_unix_ms\x18\x03 \x01(\x04R\vsinceUnixMs\"\xc0\x03\n" +
 	"\vChainStatus\x12)\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x13.tamp.v1.ChainPhaseR\x05phase\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
@@ -330,7 +339,9 @@ const file_proto_tamp_v1_chain_proto_rawDesc = "" +
 	" \x03(\tR\x06faults\x12\x12\n" +
 	"\x04late\x18\v \x01(\bR\x04late\x12\x17\n" +
 	"\aheld_up\x18\x1e \x01(\tR\x06heldUp\x12\x1b\n" +
-	"\tforked_in\x18\x1f \x01(\tR\bforkedIn*\xd6\x01\n" +
+	"\tforked_in\x18\x1f \x01(\tR\bforkedIn\x12\x1f\n" +
+	"\vawaits_look\x18F \x01(\bR\n" +
+	"awaitsLook*\xd6\x01\n" +
 	"\n" +
 	"ChainPhase\x12\x14\n" +
 	"\x10CHAIN_PHASE_OPEN\x10\x00\x12\x14\n" +
