@@ -210,8 +210,8 @@ func (p *plan) refuseLateTime() error {
 		if first == nil || p.req.GetGiveUpCommits() || p.point.atMs == unfinished(p.rewinds()).GetFromMs() {
 			break
 		}
-		if wholeMs := first.chain.WholeUntil(s.head.Header); wholeMs < endMs {
-			endMs, why = wholeMs, fmt.Sprintf("shard %d may have had commits that it could not save, so unless you add --give-up-commits, ", s.shard)
+		if endMs = min(endMs, first.chain.WholeUntil(s.head.Header)); why == "" && endMs < p.point.atMs && p.point.atMs <= lastMs {
+			why = fmt.Sprintf("shard %d may have had commits that it could not save, so unless you add --give-up-commits, ", s.shard)
 		}
 	}
 	if p.point.atMs <= endMs {
