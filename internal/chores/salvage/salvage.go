@@ -142,8 +142,9 @@ func (s Salvager) ofShard(ctx context.Context, shard uint32, req *tampv1.Salvage
 // runInOrder takes one table's lists. Once one stops the others wait, or its rows would later hide theirs.
 func runInOrder(ctx context.Context, lists []*list) error {
 	stopped := false
-	for _, l := range lists {
-		if stopped {
+	for i, l := range lists {
+		// No report has shown the obstacle of a list that waits for another.
+		if l.mayGiveUp = i == 0 && l.req.GetGiveUp(); stopped {
 			l.did.Left, l.did.Obstacle = l.ingests, "these ingests wait for the table's earlier ones"
 		} else if err := l.run(ctx); err != nil {
 			return err
@@ -156,12 +157,13 @@ func runInOrder(ctx context.Context, lists []*list) error {
 // A list is the salvage of one wire.LostIngests.
 type list struct {
 	Salvager
-	req     *tampv1.SalvageRequest
-	shard   uint32
-	number  uint64
-	ingests uint64 // At first.
-	did     *tampv1.TableSalvage
-	consent catalog.Consent
+	req       *tampv1.SalvageRequest
+	shard     uint32
+	number    uint64
+	ingests   uint64 // At first.
+	did       *tampv1.TableSalvage
+	consent   catalog.Consent
+	mayGiveUp bool
 	// givingUp is set for the second try at an ingest, once its obstacle is known.
 	givingUp bool
 	// As of the latest page.
@@ -198,7 +200,7 @@ func (l *list) run(ctx context.Context) error {
 		case err != nil:
 			return err
 		case len(page) == 0 && l.req.GetDryRun():
-			l.givingUp = l.req.GetGiveUp()
+			l.givingUp = l.mayGiveUp
 			_, err = l.step(ctx, wire.SalvageStep_KIND_FORECAST, 0, nil)
 			return err
 		case len(page) == 0:
@@ -254,7 +256,7 @@ func (l *list) page(ctx context.Context, offset int) ([]*wire.Ingest, error) {
 
 func (l *list) salvageOrGiveUp(ctx context.Context, in *wire.Ingest) error {
 	l.givingUp = false
-	if err := l.salvage(ctx, in); err != nil || l.did.Left == 0 || !l.req.GetGiveUp() || !l.consent.Covers(l.did.Obstacle) {
+	if err := l.salvage(ctx, in); err != nil || l.did.Left == 0 || !l.mayGiveUp || !l.consent.Covers(l.did.Obstacle) {
 		return err
 	}
 	l.givingUp = true

@@ -32,3 +32,14 @@ func TestTheWritesThatTwoTakeoversLostAreSalvagedInOrder(t *testing.T) {
 	r.wantValues("t", "new", "x")
 	r.wantValues("halfway", "new")
 }
+
+func TestGivingUpSparesTheWritesOfALaterTakeoverWhoseObstacleNoReportHasShown(t *testing.T) {
+	r := start(t, oneNode)
+	r.tamp("table", "create", "t")
+	r.loseTo(func() { r.add("t", "k", "old") }, func() { r.add("t", "other", "x") })
+	r.loseTo(func() { r.add("t", "k", "new") }, func() { r.add("t", "other", "y") })
+	r.wantFailure("could not be committed", "salvage", "t")
+	r.wantFailure("could not be committed", "salvage", "t", "--give-up")
+	r.tamp("salvage", "--as-newest")
+	r.wantValues("t", "new", "y")
+}
