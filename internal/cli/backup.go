@@ -49,6 +49,7 @@ type listedBackup struct {
 	Shards   uint32    `json:"shards"`
 	Bytes    int64     `json:"bytes"`
 	Epoch    bool      `json:"epoch,omitempty"`
+	Recovery bool      `json:"recovery,omitempty"`
 	ClonedAs []string  `json:"cloned_as,omitempty"`
 	Exported bool      `json:"exported,omitempty"`
 	Exports  []string  `json:"exports,omitempty"`
@@ -70,7 +71,7 @@ func (c *backupListCmd) Run(ctx context.Context, out *console) error {
 			for _, in := range infos {
 				listed := listedBackup{
 					ID: in.ID.String(), Time: in.ID.Time(), Shards: in.Shards, Bytes: in.Bytes, Epoch: in.Epoch, ClonedAs: clonesOf(in), Exported: in.Uses.GetExported(),
-					Complete: in.Complete() && !c.Quick, Unread: in.Complete() && c.Quick, Missing: in.Missing(), Exports: exportsOf(in),
+					Complete: in.Complete() && !c.Quick, Unread: in.Complete() && c.Quick, Missing: in.Missing(), Exports: exportsOf(in), Recovery: in.Recovery,
 				}
 				err = errors.Join(err, printJSON(out.stdout, listed))
 			}
@@ -120,6 +121,9 @@ func (c *backupListCmd) stateOf(in backup.Info) string {
 	}
 	if in.Epoch {
 		state += ", from a cold start or a takeover"
+	}
+	if in.Recovery {
+		state += ", kept until it is deleted"
 	}
 	if clones := clonesOf(in); len(clones) > 0 {
 		state += ", cloned as " + strings.Join(clones, " and ")

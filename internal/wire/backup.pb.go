@@ -344,8 +344,10 @@ type BackupHold struct {
 	// An earlier release made it, so its states are under ROOT/backups/, and it has no links.
 	OldLayout bool `protobuf:"varint,12,opt,name=old_layout,json=oldLayout,proto3" json:"old_layout,omitempty"`
 	// Only in the register: each shard's at, once the backup is complete; and what keeps it from expiring.
-	Parts         []*TagLink     `protobuf:"bytes,13,rep,name=parts,proto3" json:"parts,omitempty"`
-	Uses          *v1.BackupUses `protobuf:"bytes,14,opt,name=uses,proto3" json:"uses,omitempty"`
+	Parts []*TagLink     `protobuf:"bytes,13,rep,name=parts,proto3" json:"parts,omitempty"`
+	Uses  *v1.BackupUses `protobuf:"bytes,14,opt,name=uses,proto3" json:"uses,omitempty"`
+	// From level 4: an override, a restore or a takeover began that epoch.
+	Recovery      bool `protobuf:"varint,15,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -478,13 +480,22 @@ func (x *BackupHold) GetUses() *v1.BackupUses {
 	return nil
 }
 
+func (x *BackupHold) GetRecovery() bool {
+	if x != nil {
+		return x.Recovery
+	}
+	return false
+}
+
 // Finds a tag's state in a shard's chain.
 type TagLink struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The state is that after this link's last entry.
 	Link string `protobuf:"bytes,1,opt,name=link,proto3" json:"link,omitempty"`
 	// If not 0, it is then taken back to the start of the epoch whose hold has this number.
-	Number        uint64 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	Number uint64 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	// Only in the register's parts: as in the shard's hold.
+	Recovery      bool `protobuf:"varint,4,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -531,6 +542,13 @@ func (x *TagLink) GetNumber() uint64 {
 		return x.Number
 	}
 	return 0
+}
+
+func (x *TagLink) GetRecovery() bool {
+	if x != nil {
+		return x.Recovery
+	}
+	return false
 }
 
 type BackupStep struct {
@@ -836,7 +854,7 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\vhead_tagged\x18\n" +
 	" \x01(\bR\n" +
 	"headTagged\x12\x1b\n" +
-	"\tcopy_uses\x18\x1e \x01(\x04R\bcopyUses\"\xad\x03\n" +
+	"\tcopy_uses\x18\x1e \x01(\x04R\bcopyUses\"\xc9\x03\n" +
 	"\n" +
 	"BackupHold\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x16\n" +
@@ -854,10 +872,12 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\n" +
 	"old_layout\x18\f \x01(\bR\toldLayout\x12(\n" +
 	"\x05parts\x18\r \x03(\v2\x12.tamp.wire.TagLinkR\x05parts\x12'\n" +
-	"\x04uses\x18\x0e \x01(\v2\x13.tamp.v1.BackupUsesR\x04uses\"5\n" +
+	"\x04uses\x18\x0e \x01(\v2\x13.tamp.v1.BackupUsesR\x04uses\x12\x1a\n" +
+	"\brecovery\x18\x0f \x01(\bR\brecovery\"Q\n" +
 	"\aTagLink\x12\x12\n" +
 	"\x04link\x18\x01 \x01(\tR\x04link\x12\x16\n" +
-	"\x06number\x18\x03 \x01(\x04R\x06number\"\xb6\x05\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x1a\n" +
+	"\brecovery\x18\x04 \x01(\bR\brecovery\"\xb6\x05\n" +
 	"\n" +
 	"BackupStep\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.tamp.wire.BackupStep.KindR\x04kind\x12\x0e\n" +

@@ -21,8 +21,10 @@ type Info struct {
 	Chain     uint64
 	OldLayout bool
 	Epoch     bool
-	Uses      *tampv1.BackupUses
-	Shards    uint32
+	// Recovery is set if the epoch was a recovery's, so that it never expires.
+	Recovery bool
+	Uses     *tampv1.BackupUses
+	Shards   uint32
 	// Bytes is what a restore of it reads.
 	Bytes int64
 
@@ -209,7 +211,7 @@ func infosOf(held *tampv1.HeldBackups) (infos []Info, err error) {
 			return nil, err
 		}
 		infos = append(infos, Info{
-			ID: id, Chain: held.GetChain(), OldLayout: record.OldLayout, Epoch: b.GetEpoch(), Uses: b.GetUses(),
+			ID: id, Chain: held.GetChain(), OldLayout: record.OldLayout, Epoch: b.GetEpoch(), Recovery: catalog.IsOfRecovery(record), Uses: b.GetUses(),
 			Shards: uint32(len(record.Parts)), finished: b.GetComplete(), parts: record.Parts,
 		})
 	}

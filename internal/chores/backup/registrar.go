@@ -148,7 +148,7 @@ func (r *registrar) tell(ctx context.Context, shard uint32) error {
 	outcome, err := r.Log(ctx, shard, commandOf(again))
 	for _, tag := range outcome.GetTags() {
 		if p := r.running[tag.Id]; p != nil && p.request == tag.Request && tag.Settled {
-			p.parts[shard] = tag.At
+			p.parts[shard] = &wire.TagLink{Link: tag.At.GetLink(), Number: tag.At.GetNumber(), Recovery: tag.Recovery}
 		}
 	}
 	return err

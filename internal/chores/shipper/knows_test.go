@@ -2,6 +2,7 @@ package shipper_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/salvage"
+	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -218,12 +220,7 @@ func TestStatusTellsOfACopyThatWentOnInTheOldStoreUntilThatIsEmptied(t *testing.
 		time.Sleep(aWhile)
 		disks := c.Image()
 		next.Mount(c.Store.Copy())
-		c.Store.Before(func(r onebox.Request) error {
-			if r.Verb == "PUT" && strings.Contains(r.Path, "/left/") {
-				return onebox.ErrDown
-			}
-			return nil
-		})
+		c.Store.Before(noNotes)
 		moveWithNoSeal(c)
 		image := disks.Start(c.T)
 		wantFork("")
@@ -236,4 +233,39 @@ func TestStatusTellsOfACopyThatWentOnInTheOldStoreUntilThatIsEmptied(t *testing.
 		c.Store.Mount(onebox.Disk{})
 		wantFork("")
 	})
+}
+
+func TestTheCopyThatStayedInTheOldStoreIsToldOfTheMoveUntilTheNoteIsDeleted(t *testing.T) {
+	withASecondStore(t, func(c onebox.Table, next *onebox.Store) {
+		wantLeftFor := func(of onebox.Table, want string) {
+			time.Sleep(2 * time.Minute)
+			if got := chainOf(of).GetLeftFor(); got != want {
+				c.T.Errorf("status tells of a move to %q, want %q", got, want)
+			}
+		}
+		time.Sleep(aWhile)
+		disks := c.Image()
+		next.Mount(c.Store.Copy())
+		c.Store.Before(noNotes)
+		moveWithNoSeal(c)
+		image := disks.Start(c.T).Table(c.Name)
+		wantLeftFor(image, "")
+		c.Store.Before(nil)
+		var movedTo string
+		c.Look(0, func(state *catalog.Catalog) { movedTo = state.ChainStore().GetEndpoint() })
+		wantLeftFor(image, movedTo)
+		notes := slices.DeleteFunc(c.Store.Paths(""), func(path string) bool { return !strings.Contains(path, "/left/") })
+		c.Store.Delete(c.T.Context(), notes)
+		wantLeftFor(image, "")
+		// So the mover finds it if it comes back.
+		next.Edit(func(d onebox.Disk) { d[notes[0]] = []byte("http://third.invalid") })
+		wantLeftFor(c, "")
+	})
+}
+
+func noNotes(r onebox.Request) error {
+	if r.Verb == "PUT" && strings.Contains(r.Path, "/left/") {
+		return onebox.ErrDown
+	}
+	return nil
 }

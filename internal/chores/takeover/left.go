@@ -103,7 +103,8 @@ func (n *noter) warn(ctx context.Context, endpoint string, head chain.Link) erro
 
 // OutdateNotes returns shard 0's chore that has an idle shard write a link after a note. A rehearsal may have left that note, and it
 // would otherwise stop the shard at its next claim, and refuse its restore, however long the cluster had gone on.
-func (o Operator) OutdateNotes(shard chores.Shard) chores.Chore {
+// So may the real cluster, and status says so for as long as the note is there.
+func (o Operator) OutdateNotes(shard shipper.Shard) chores.Chore {
 	answered := map[chain.Name]bool{"": true}
 	step := func(ctx context.Context) (time.Duration, error) {
 		var h here
@@ -114,13 +115,30 @@ func (o Operator) OutdateNotes(shard chores.Shard) chores.Chore {
 		if err != nil {
 			return lookForNotesEvery, err
 		}
-		notes, _ := at.Notes(ctx, o.Genesis.GetShards()) // The shipper reports a store that is down.
+		notes, err := at.Notes(ctx, o.Genesis.GetShards())
+		if err != nil {
+			return lookForNotesEvery, nil //nolint:nilerr // The shipper reports a store that is down.
+		}
 		for id, link := range notes {
 			answered[link] = answered[link] || chores.Settle(ctx, o.Cluster, uint32(id)) == nil
 		}
-		return lookForNotesEvery, nil
+		return lookForNotesEvery, at.warnOfNote(ctx, shard, notes[catalog.ClusterShard])
 	}
-	return chores.Chore{Name: "looking for a rehearsal's notes", Step: step, Idle: time.Second}
+	return chores.Chore{Name: "looking for another copy's notes", Step: step, Idle: time.Second}
+}
+
+func (p place) warnOfNote(ctx context.Context, shard shipper.Shard, link chain.Name) (err error) {
+	var to string
+	if link != "" {
+		if to, err = p.NoteAfter(ctx, link); err != nil {
+			return err
+		}
+	}
+	return shard.Outbox(ctx, func(c *catalog.Catalog, o *outbox.Outbox) {
+		if o.LeftFor = to; to == p.location.GetEndpoint() || c.MayHaveLeftNote(string(link)) {
+			o.LeftFor = ""
+		}
+	})
 }
 
 // StoreIsNotLeft is a check of the shipper's before each claim. It stops a copy of the cluster from before such a move.

@@ -192,7 +192,7 @@ func (c *Catalog) chainStatus() *tampv1.ChainStatus {
 	s := c.chain
 	return &tampv1.ChainStatus{
 		Phase: s.Phase(), Epoch: s.GetEpoch().GetNumber(), SettledLink: s.GetSettledName(),
-		Rival: s.GetRival(), LostShards: s.GetLostShards(), StoreFull: s.GetFull(), HeldUp: s.GetHeldUp(),
+		Rival: s.GetRival(), LostShards: s.GetLostShards(), StoreFull: s.GetFull(), HeldUp: s.GetHeldUp(), OverdueRecoveryBackups: c.overdueRecoveryBackups(),
 	}
 }
 

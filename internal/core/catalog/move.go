@@ -16,6 +16,8 @@ import (
 // it stops writes, settles a seal in the store that has its chain, and arrives in the new one. Until it arrives, its
 // chain's state names the old store.
 
+var lastMove = registerRecord[wire.LeftStore]("last move", nil)
+
 // Fenced reports whether no table may gain a file, for the reason in fencedReason.
 func (c *Catalog) Fenced() bool { return cluster.Fenced(c.Settings()) }
 
@@ -52,6 +54,9 @@ func (c *Catalog) followMove() {
 
 func (c *Catalog) arrive() {
 	c.countUploadsAgain()
+	if c.Level() >= wire.Level4 {
+		lastMove.set(c, &wire.LeftStore{Link: c.chain.LastNamed()})
+	}
 	c.setChain(c.chain.In(c.chain.GetId(), nil).Enter(chainstate.Arriving))
 	c.changeRecovery(func(r *wire.Recovery) { r.MissingAllowed = c.Settings().GetStoreMove().GetAllowMissing() })
 }
@@ -66,6 +71,17 @@ func (c *Catalog) noteLeft(link string) {
 func DescribeFork(endpoint string) string {
 	return fmt.Sprintf("another copy of this cluster has gone on in %s, which this one has left. Each lacks the other's later commits, exports and revocations. "+
 		`Stop that copy, do not empty that store yet, and see "If both stores went on" in the guide to recovery`, endpoint)
+}
+
+// MayHaveLeftNote reports whether a note after a link may be this history's own, from before it came to its present store.
+func (c *Catalog) MayHaveLeftNote(link string) bool {
+	return link <= max(lastMove.get(c).GetLink(), c.Recovery().GetForkedAt()) || lastMove.get(c) == nil && c.Settings().GetStoreMove() != nil
+}
+
+// DescribeLeftBehind tells the operator of the copy that went on in such a store.
+func DescribeLeftBehind(endpoint string) string {
+	return fmt.Sprintf("another copy of this cluster has moved from this store to %s. Unless that was a rehearsal, each lacks the other's later commits, exports and revocations. "+
+		`See "If both stores went on" in the guide to recovery`, endpoint)
 }
 
 // storeMayHaveMoved reports whether a program may have been set up with another store: it has moved, or the cluster

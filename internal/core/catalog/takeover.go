@@ -105,6 +105,7 @@ func (c *Catalog) takeOver(id uint64, req *wire.Takeover) *wire.Outcome {
 
 	c.chain = c.chain.In(req.GetChain(), nil).PassOver(req.GetPassedOver())
 	c.beginEpoch(id)
+	c.tagsAtRecovery()
 	c.dropPieces()
 	migrating := c.Inheritance() != nil // An earlier release's records in the store have yet to be read.
 	recovery.set(c, &wire.Recovery{

@@ -30,6 +30,13 @@ func chainWarnings(all []*tampv1.ShardStatus) (warnings []string) {
 		if text := sentence(catalog.DescribeFork(chain.GetForkedIn())); chain.GetForkedIn() != "" && !slices.Contains(warnings, text) {
 			warnings = append(warnings, text)
 		}
+		if chain.GetLeftFor() != "" {
+			warnings = append(warnings, sentence(catalog.DescribeLeftBehind(chain.GetLeftFor())))
+		}
+		if n := chain.GetOverdueRecoveryBackups(); n > 0 {
+			warnings = append(warnings, fmt.Sprintf(`Backups from the start of a recovery (%d) keep old files and deleted rows, and never expire. `+
+				`Unless it was a rehearsal, delete them: see "tamp backup list".`, n))
+		}
 		for _, fault := range chain.GetFaults() {
 			warnings = append(warnings, fmt.Sprintf("Shard %d passes over an object in its chain's folder. %s.", s.Shard, fault))
 		}

@@ -180,6 +180,10 @@ type ChainStatus struct {
 	HeldUp string `protobuf:"bytes,30,opt,name=held_up,json=heldUp,proto3" json:"held_up,omitempty"`
 	// The address of a store that the shard has left with no seal, if another copy of the cluster has gone on there. Only the leader knows.
 	ForkedIn string `protobuf:"bytes,31,opt,name=forked_in,json=forkedIn,proto3" json:"forked_in,omitempty"`
+	// The reverse: the address to which another copy of the cluster has moved from this one's store. Only shard 0's leader knows.
+	LeftFor string `protobuf:"bytes,32,opt,name=left_for,json=leftFor,proto3" json:"left_for,omitempty"`
+	// Only in shard 0: how many backups from the starts of recoveries are past the count, and wait to be deleted.
+	OverdueRecoveryBackups uint32 `protobuf:"varint,33,opt,name=overdue_recovery_backups,json=overdueRecoveryBackups,proto3" json:"overdue_recovery_backups,omitempty"`
 	// The leader serves no table until it has looked at the store.
 	AwaitsLook    bool `protobuf:"varint,70,opt,name=awaits_look,json=awaitsLook,proto3" json:"awaits_look,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -307,6 +311,20 @@ func (x *ChainStatus) GetForkedIn() string {
 	return ""
 }
 
+func (x *ChainStatus) GetLeftFor() string {
+	if x != nil {
+		return x.LeftFor
+	}
+	return ""
+}
+
+func (x *ChainStatus) GetOverdueRecoveryBackups() uint32 {
+	if x != nil {
+		return x.OverdueRecoveryBackups
+	}
+	return 0
+}
+
 func (x *ChainStatus) GetAwaitsLook() bool {
 	if x != nil {
 		return x.AwaitsLook
@@ -322,7 +340,7 @@ const file_proto_tamp_v1_chain_proto_rawDesc = "" +
 	"\x05Rival\x12\x12\n" +
 	"\x04link\x18\x01 \x01(\tR\x04link\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\tR\x06writer\x12\"\n" +
-	"\rsince_unix_ms\x18\x03 \x01(\x04R\vsinceUnixMs\"\xc0\x03\n" +
+	"\rsince_unix_ms\x18\x03 \x01(\x04R\vsinceUnixMs\"\x95\x04\n" +
 	"\vChainStatus\x12)\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x13.tamp.v1.ChainPhaseR\x05phase\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
@@ -339,7 +357,9 @@ const file_proto_tamp_v1_chain_proto_rawDesc = "" +
 	" \x03(\tR\x06faults\x12\x12\n" +
 	"\x04late\x18\v \x01(\bR\x04late\x12\x17\n" +
 	"\aheld_up\x18\x1e \x01(\tR\x06heldUp\x12\x1b\n" +
-	"\tforked_in\x18\x1f \x01(\tR\bforkedIn\x12\x1f\n" +
+	"\tforked_in\x18\x1f \x01(\tR\bforkedIn\x12\x19\n" +
+	"\bleft_for\x18  \x01(\tR\aleftFor\x128\n" +
+	"\x18overdue_recovery_backups\x18! \x01(\rR\x16overdueRecoveryBackups\x12\x1f\n" +
 	"\vawaits_look\x18F \x01(\bR\n" +
 	"awaitsLook*\xd6\x01\n" +
 	"\n" +

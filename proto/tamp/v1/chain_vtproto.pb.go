@@ -112,6 +112,22 @@ func (m *ChainStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.OverdueRecoveryBackups != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OverdueRecoveryBackups))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
+	}
+	if len(m.LeftFor) > 0 {
+		i -= len(m.LeftFor)
+		copy(dAtA[i:], m.LeftFor)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LeftFor)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x82
+	}
 	if len(m.ForkedIn) > 0 {
 		i -= len(m.ForkedIn)
 		copy(dAtA[i:], m.ForkedIn)
@@ -303,6 +319,13 @@ func (m *ChainStatus) SizeVT() (n int) {
 	l = len(m.ForkedIn)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.LeftFor)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OverdueRecoveryBackups != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OverdueRecoveryBackups))
 	}
 	if m.AwaitsLook {
 		n += 3
@@ -862,6 +885,57 @@ func (m *ChainStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ForkedIn = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 32:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeftFor", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LeftFor = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OverdueRecoveryBackups", wireType)
+			}
+			m.OverdueRecoveryBackups = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OverdueRecoveryBackups |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsLook", wireType)
