@@ -106,7 +106,8 @@ func (c *salvageCmd) removeUploads(ctx context.Context, out *console, conn *conn
 	case c.DryRun:
 		fmt.Fprintf(out.stdout, "The store has %s.\n", uploads)
 	case c.Yes:
-		return fmt.Errorf(`the store still has %s. They stay in a table whose deleting is paused, that lacks a file, or that an engine loaded before the recovery and may still read: see "tamp resume --deleting" and "tamp verify"`, uploads)
+		return fmt.Errorf(`the store still has %s. They stay in a table whose deleting is paused, that lacks a file, or that an engine loaded before the recovery and may still read: see "tamp resume --deleting". `+
+			`Nor does Tamp delete one that it does not know to have named, such as another copy's: "tamp verify" lists those, for you to delete`, uploads)
 	default:
 		return fmt.Errorf("nothing was changed: this would delete %s, and cannot be undone. They may be the last copy of rows that were acknowledged before a loss, "+
 			"or by another copy of this cluster. If no rows are missing, and no copy will take over, add --yes", uploads)

@@ -132,7 +132,7 @@ func (x EarlierStep_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use EarlierStep_Kind.Descriptor instead.
 func (EarlierStep_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{14, 0}
+	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // An ingest that has committed, with all that is needed to commit it again.
@@ -1287,7 +1287,9 @@ type Earlier struct {
 	CountedIn uint64             `protobuf:"varint,5,opt,name=counted_in,json=countedIn,proto3" json:"counted_in,omitempty"`
 	Uploads   *v1.EarlierUploads `protobuf:"bytes,6,opt,name=uploads,proto3" json:"uploads,omitempty"`
 	// From level 4: the store has moved since a pass last found none. A copy of the bucket may have files that were deleted from the old one.
-	Moved         bool `protobuf:"varint,20,opt,name=moved,proto3" json:"moved,omitempty"`
+	Moved bool `protobuf:"varint,20,opt,name=moved,proto3" json:"moved,omitempty"`
+	// From level 4: the tokens of the earlier epochs of this history, and of those that it has replaced. By rising first.
+	Tokens        []*TokenRange `protobuf:"bytes,21,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1371,6 +1373,65 @@ func (x *Earlier) GetMoved() bool {
 	return false
 }
 
+func (x *Earlier) GetTokens() []*TokenRange {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
+type TokenRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TokenRange) Reset() {
+	*x = TokenRange{}
+	mi := &file_internal_wire_salvage_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenRange) ProtoMessage() {}
+
+func (x *TokenRange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_salvage_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenRange.ProtoReflect.Descriptor instead.
+func (*TokenRange) Descriptor() ([]byte, []int) {
+	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *TokenRange) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *TokenRange) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 // Its outcome has the shard's Earlier and Chain.
 type EarlierStep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1385,7 +1446,7 @@ type EarlierStep struct {
 
 func (x *EarlierStep) Reset() {
 	*x = EarlierStep{}
-	mi := &file_internal_wire_salvage_proto_msgTypes[14]
+	mi := &file_internal_wire_salvage_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1458,7 @@ func (x *EarlierStep) String() string {
 func (*EarlierStep) ProtoMessage() {}
 
 func (x *EarlierStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_salvage_proto_msgTypes[14]
+	mi := &file_internal_wire_salvage_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1471,7 @@ func (x *EarlierStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierStep.ProtoReflect.Descriptor instead.
 func (*EarlierStep) Descriptor() ([]byte, []int) {
-	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *EarlierStep) GetKind() EarlierStep_Kind {
@@ -1549,7 +1610,7 @@ const file_internal_wire_salvage_proto_rawDesc = "" +
 	"\x03did\x18\x04 \x01(\v2\x15.tamp.v1.TableSalvageR\x03did\x12\x1f\n" +
 	"\vhas_changes\x18\x06 \x01(\bR\n" +
 	"hasChanges\x12-\n" +
-	"\achanges\x18\a \x03(\v2\x13.tamp.v1.LostChangeR\achanges\"\xe4\x01\n" +
+	"\achanges\x18\a \x03(\v2\x13.tamp.v1.LostChangeR\achanges\"\x93\x02\n" +
 	"\aEarlier\x12\"\n" +
 	"\fincarnations\x18\x01 \x03(\aR\fincarnations\x12\x14\n" +
 	"\x05asked\x18\x02 \x01(\x04R\x05asked\x12\x14\n" +
@@ -1558,7 +1619,12 @@ const file_internal_wire_salvage_proto_rawDesc = "" +
 	"\n" +
 	"counted_in\x18\x05 \x01(\x04R\tcountedIn\x121\n" +
 	"\auploads\x18\x06 \x01(\v2\x17.tamp.v1.EarlierUploadsR\auploads\x12\x14\n" +
-	"\x05moved\x18\x14 \x01(\bR\x05moved\"\xf3\x01\n" +
+	"\x05moved\x18\x14 \x01(\bR\x05moved\x12-\n" +
+	"\x06tokens\x18\x15 \x03(\v2\x15.tamp.wire.TokenRangeR\x06tokens\"6\n" +
+	"\n" +
+	"TokenRange\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\xf3\x01\n" +
 	"\vEarlierStep\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.tamp.wire.EarlierStep.KindR\x04kind\x12#\n" +
 	"\rfirst_counter\x18\x02 \x01(\x04R\ffirstCounter\x12\x12\n" +
@@ -1584,7 +1650,7 @@ func file_internal_wire_salvage_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_salvage_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_salvage_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_wire_salvage_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_wire_salvage_proto_goTypes = []any{
 	(SalvageStep_Kind)(0),     // 0: tamp.wire.SalvageStep.Kind
 	(EarlierStep_Kind)(0),     // 1: tamp.wire.EarlierStep.Kind
@@ -1602,44 +1668,46 @@ var file_internal_wire_salvage_proto_goTypes = []any{
 	(*SalvageStep)(nil),       // 13: tamp.wire.SalvageStep
 	(*SalvageAnswer)(nil),     // 14: tamp.wire.SalvageAnswer
 	(*Earlier)(nil),           // 15: tamp.wire.Earlier
-	(*EarlierStep)(nil),       // 16: tamp.wire.EarlierStep
-	(*v1.Cells)(nil),          // 17: tamp.v1.Cells
-	(*v1.TableSpec)(nil),      // 18: tamp.v1.TableSpec
-	(*v1.Deletion)(nil),       // 19: tamp.v1.Deletion
-	(*v1.LostChange)(nil),     // 20: tamp.v1.LostChange
-	(*v1.Token)(nil),          // 21: tamp.v1.Token
-	(*v1.Table)(nil),          // 22: tamp.v1.Table
-	(*v1.TableSalvage)(nil),   // 23: tamp.v1.TableSalvage
-	(*v1.EarlierUploads)(nil), // 24: tamp.v1.EarlierUploads
+	(*TokenRange)(nil),        // 16: tamp.wire.TokenRange
+	(*EarlierStep)(nil),       // 17: tamp.wire.EarlierStep
+	(*v1.Cells)(nil),          // 18: tamp.v1.Cells
+	(*v1.TableSpec)(nil),      // 19: tamp.v1.TableSpec
+	(*v1.Deletion)(nil),       // 20: tamp.v1.Deletion
+	(*v1.LostChange)(nil),     // 21: tamp.v1.LostChange
+	(*v1.Token)(nil),          // 22: tamp.v1.Token
+	(*v1.Table)(nil),          // 23: tamp.v1.Table
+	(*v1.TableSalvage)(nil),   // 24: tamp.v1.TableSalvage
+	(*v1.EarlierUploads)(nil), // 25: tamp.v1.EarlierUploads
 }
 var file_internal_wire_salvage_proto_depIdxs = []int32{
-	17, // 0: tamp.wire.Ingest.replaced:type_name -> tamp.v1.Cells
+	18, // 0: tamp.wire.Ingest.replaced:type_name -> tamp.v1.Cells
 	2,  // 1: tamp.wire.Unsettled.ingests:type_name -> tamp.wire.Ingest
 	4,  // 2: tamp.wire.Unsettled.links:type_name -> tamp.wire.IngestsOfLink
 	5,  // 3: tamp.wire.Unsettled.epochs:type_name -> tamp.wire.IngestsOfEpoch
 	7,  // 4: tamp.wire.KnownIngests.batches:type_name -> tamp.wire.IngestIds
 	9,  // 5: tamp.wire.Salvage.lists:type_name -> tamp.wire.LostIngests
-	18, // 6: tamp.wire.LostIngests.spec:type_name -> tamp.v1.TableSpec
+	19, // 6: tamp.wire.LostIngests.spec:type_name -> tamp.v1.TableSpec
 	2,  // 7: tamp.wire.LostIngests.ingests:type_name -> tamp.wire.Ingest
-	19, // 8: tamp.wire.LostIngests.removals:type_name -> tamp.v1.Deletion
+	20, // 8: tamp.wire.LostIngests.removals:type_name -> tamp.v1.Deletion
 	10, // 9: tamp.wire.Changes.lineage:type_name -> tamp.wire.Lineage
 	12, // 10: tamp.wire.Changes.unsettled:type_name -> tamp.wire.Change
-	20, // 11: tamp.wire.Changes.lost:type_name -> tamp.v1.LostChange
-	20, // 12: tamp.wire.Change.shown:type_name -> tamp.v1.LostChange
+	21, // 11: tamp.wire.Changes.lost:type_name -> tamp.v1.LostChange
+	21, // 12: tamp.wire.Change.shown:type_name -> tamp.v1.LostChange
 	0,  // 13: tamp.wire.SalvageStep.kind:type_name -> tamp.wire.SalvageStep.Kind
-	21, // 14: tamp.wire.SalvageStep.token:type_name -> tamp.v1.Token
+	22, // 14: tamp.wire.SalvageStep.token:type_name -> tamp.v1.Token
 	9,  // 15: tamp.wire.SalvageAnswer.page:type_name -> tamp.wire.LostIngests
-	22, // 16: tamp.wire.SalvageAnswer.table:type_name -> tamp.v1.Table
-	23, // 17: tamp.wire.SalvageAnswer.did:type_name -> tamp.v1.TableSalvage
-	20, // 18: tamp.wire.SalvageAnswer.changes:type_name -> tamp.v1.LostChange
-	24, // 19: tamp.wire.Earlier.uploads:type_name -> tamp.v1.EarlierUploads
-	1,  // 20: tamp.wire.EarlierStep.kind:type_name -> tamp.wire.EarlierStep.Kind
-	24, // 21: tamp.wire.EarlierStep.uploads:type_name -> tamp.v1.EarlierUploads
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	23, // 16: tamp.wire.SalvageAnswer.table:type_name -> tamp.v1.Table
+	24, // 17: tamp.wire.SalvageAnswer.did:type_name -> tamp.v1.TableSalvage
+	21, // 18: tamp.wire.SalvageAnswer.changes:type_name -> tamp.v1.LostChange
+	25, // 19: tamp.wire.Earlier.uploads:type_name -> tamp.v1.EarlierUploads
+	16, // 20: tamp.wire.Earlier.tokens:type_name -> tamp.wire.TokenRange
+	1,  // 21: tamp.wire.EarlierStep.kind:type_name -> tamp.wire.EarlierStep.Kind
+	25, // 22: tamp.wire.EarlierStep.uploads:type_name -> tamp.v1.EarlierUploads
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_salvage_proto_init() }
@@ -1653,7 +1721,7 @@ func file_internal_wire_salvage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_salvage_proto_rawDesc), len(file_internal_wire_salvage_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

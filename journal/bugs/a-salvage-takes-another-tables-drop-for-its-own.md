@@ -1,4 +1,4 @@
-# A salvage takes another table's drop for its own (open)
+# A salvage takes another table's drop for its own
 
 **Found by** a model that ran fresh seeds of `TestDisasters`.
 
@@ -8,8 +8,13 @@ An operator who does so drops a sound table, with its rows.
 **The cause.** Soon after a dropped table's last file has gone, the catalog forgets its name. `compareTables` takes a forgotten id for an earlier table of whatever name it is asked about.
 By reading, the same can happen if the adopted history made the drop: the salvage then says that the table has since been dropped.
 
-**No fix has been tried.** Ignoring forgotten ids would let rows cross a real drop. A fix must remember the names, or tell which ids the histories shared.
+So it did if both histories had made a table of that very name, which needs nothing to be forgotten.
 
-**How to avoid it.** If nobody dropped the table, add `--undo-deletions`. That also lets rows pass real deletions, so repeat those afterwards.
+**Fix.** From level 4 a shard keeps a running hash for each of its last 1,024 creations of tables. Two histories share an id only if those agree at it or later, and no other id counts.
+If that cannot be told, as of a table from before level 4, and the name is forgotten too, the salvage advises keeping the table unless it also names the drop as a lost change.
 
-**Test.** `TestKnownBugASalvageTakesAnotherTablesDropForItsOwn`. While the name is remembered, the same scenario meets no obstacle.
+Remembering only the names was rejected: it misses the second case, and needs room for every table that was ever dropped.
+
+**Cost.** Up to 8 KiB in each shard.
+
+**Tests.** `TestASalvageTakesNoOtherTablesDropForItsOwn` and `TestASalvageThatCannotTellWhoseDropItWasAdvisesKeepingTheTable`.

@@ -42,4 +42,10 @@ What an image drops is now in the backup from its start, until that expires. So 
 | A real cluster has three power cuts, drops a table of six files, and does the same | None is left | All six stay, until an operator deletes three backups |
 
 The two are one run to the program. So every power cut, and every reboot of a lone node, would keep a copy of the data for good, with each row that was later erased or expired.
-That harms plain use, to guard against an admin's own drop, made with the real keys, a whole cycle of backups earlier. It was left out. `TestKnownBugWhatARehearsalDropsIsLostOnceItsEpochsBackupExpires` shows the loss.
+That harms plain use, to guard against an admin's own drop, made with the real keys, a whole cycle of backups earlier. It was left out. `TestKnownBugWhatAnImageDropsIsLostOnceItsEpochsBackupExpires` shows the loss.
+
+## Never expiring a recovery's backup (kept)
+
+That cost is the power cuts'. An override, a restore or a takeover is rare, and has an operator at hand. So from level 4 the backup from its start stays until it is deleted, and status asks for that once it would have expired.
+Copied folders delete nothing before a takeover, so this covers them too. What is left is a perfect image, which the proof above is about.
+The cost is one more step after a real recovery. The test is `TestWhatARehearsedRestoreDropsStaysUntilAnOperatorDeletesItsBackup`.

@@ -59,6 +59,7 @@ The rows stay in the old store, where they were acknowledged, until someone empt
 | A note stops whoever has gone on in that store | Commits have been acknowledged by then. And the two are alike from there: a stale rehearsal that moved with `--old-store-gone` would stop its running original. |
 
 The mover used to write its note and say nothing. It now reads the old store's head too, and status warns for as long as another history is there (`TestStatusTellsOfACopyThatWentOnInTheOldStoreUntilThatIsEmptied`).
+The copy that stayed heard nothing. It now warns within a minute of the note, until that is deleted (`TestTheCopyThatStayedInTheOldStoreIsToldOfTheMoveUntilTheNoteIsDeleted`).
 
 [Reading the store before serving](../the-first-look.md) ends neither case, and both tests still show them. In each, the store that is read has the reader's own head.
 

@@ -255,11 +255,12 @@ func TestTheCopyThatStayedInTheOldStoreIsToldOfTheMoveUntilTheNoteIsDeleted(t *t
 		c.Look(0, func(state *catalog.Catalog) { movedTo = state.ChainStore().GetEndpoint() })
 		wantLeftFor(image, movedTo)
 		notes := slices.DeleteFunc(c.Store.Paths(""), func(path string) bool { return !strings.Contains(path, "/left/") })
-		c.Store.Delete(c.T.Context(), notes)
-		wantLeftFor(image, "")
 		// So the mover finds it if it comes back.
 		next.Edit(func(d onebox.Disk) { d[notes[0]] = []byte("http://third.invalid") })
 		wantLeftFor(c, "")
+		c.Stop()
+		c.Store.Delete(c.T.Context(), notes)
+		wantLeftFor(image, "")
 	})
 }
 
@@ -268,4 +269,27 @@ func noNotes(r onebox.Request) error {
 		return onebox.ErrDown
 	}
 	return nil
+}
+
+func TestRemovingUploadsDeletesNoObjectThatOnlyLooksLikeOne(t *testing.T) {
+	inCluster(t, onebox.Options{}, func(c onebox.Table) {
+		upload := c.Upload(c.Do(c.BeginIngest()), 1)
+		folder := upload.Path[:strings.LastIndex(upload.Path, "/")+1]
+		foreign := []string{folder + "2026-report.csv", folder + "a26-notes.txt", folder + "1767366245000000-dump.parquet"}
+		for _, path := range foreign {
+			c.Store.Edit(func(d onebox.Disk) { d[path] = []byte("not Tamp's") })
+		}
+		for range 2 {
+			c.Stop()
+			c = c.Image().Start(c.T).Table(c.Name)
+			time.Sleep(aWhile)
+		}
+		c.Do(upload.Release)
+		salvager := salvage.Salvager{Env: chores.Machine{}, Shards: c.Genesis.GetShards(), Cluster: c}
+		if _, err := salvager.EarlierUploads(c.T.Context(), true); err != nil {
+			c.T.Fatal(err)
+		}
+		c.WantFiles(false, upload.Path)
+		c.WantFiles(true, foreign...)
+	})
 }

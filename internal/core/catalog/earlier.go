@@ -112,10 +112,12 @@ func (c *Catalog) earlierCondemned() bool {
 }
 
 // SweepEarlier is Sweep for the uploads that were not made in this epoch, in tables that only another history had too.
-// One that is for deleting finds none unless they are condemned. One that is for counting takes no heed of pauses.
+// One that is for deleting finds none unless they are condemned, and their tokens are known. One that is for counting takes no heed of pauses.
 func (c *Catalog) SweepEarlier(tables []TableID, deleting bool) *Sweep {
 	s := c.Sweep(nil)
-	s.earlier = true
+	if s.earlier = true; deleting {
+		s.only = c.KnownTokens()
+	}
 	for _, id := range tables {
 		if rules.ShardOfTableID(id) == c.shard && (!deleting || c.earlierCondemned() && !c.DeletingWaits(id)) {
 			s.images[id], s.claims[id] = cmp.Or(c.imageOf(id), c.emptyImage(id)), c.oldClaimOn(id)

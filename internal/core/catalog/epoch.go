@@ -65,6 +65,7 @@ func (c *Catalog) isColdStart(lives []uint64) bool {
 
 // beginEpoch follows a cold start or a takeover.
 func (c *Catalog) beginEpoch(random uint64) {
+	c.noteTokens(c.KnownTokens())
 	c.skipTokens(leastSkip + random%skipChoices)
 	c.chain = c.chain.BeginEpoch(c.lastCounter+1, random)
 	c.tagsAtEpoch()

@@ -22,6 +22,8 @@ type Sweep struct {
 	claims      map[TableID]*wire.OldClaim
 	// It judges only the paths that were not issued in this epoch. See SweepEarlier.
 	earlier bool
+	// If this is set, it judges no path of another token.
+	only TokenRanges
 }
 
 // Sweep prepares to judge objects of some tables. It costs a visit to every open token.
@@ -65,6 +67,7 @@ func (s *Sweep) parse(path string) (n rules.ObjectName, closed bool) {
 	if s.earlier && s.doubted.has(n.Counter) {
 		issued = false
 	}
+	ok = ok && (s.only == nil || s.only.Has(n.Counter))
 	return n, ok && issued != s.earlier && s.images[n.Table] != nil && !s.open.has(n.Counter) && whyClaimed(s.claims[n.Table], n.Counter) == nil
 }
 

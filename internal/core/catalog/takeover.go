@@ -134,6 +134,7 @@ func (c *Catalog) inherit(local *Catalog) {
 	c.inheritLost(local)
 	c.inheritChanges(local)
 	c.awaitLostImports(local)
+	c.noteTokens(local.KnownTokens())
 	c.noteIncarnations(earlier.get(local).GetIncarnations()...)
 	// Such a revocation was never acknowledged, but somebody wanted it.
 	for _, credential := range local.credentials.List.GetCredentials() {

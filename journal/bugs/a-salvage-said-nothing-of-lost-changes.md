@@ -1,0 +1,15 @@
+# A salvage said nothing of the changes that were no ingests
+
+**Found by** a model, comparing the manual's promises.
+
+**How it showed.** A takeover left out an acknowledged drop, deletion or setting, and `tamp salvage` said that there was nothing to salvage. The operator had to remember what to repeat.
+
+**Cause.** A shard remembered only its unsettled ingests.
+
+**Fix.** From level 4 it also keeps a description of each unsettled change to a table, the settings or the credentials, and a running hash of them. A takeover lists those that the adopted history lacks, and every salvage names them until they are repeated or given up.
+
+Repeating them unasked was rejected. A drop that was meant for the lost history's table would take the rows that the other history has acknowledged since.
+
+**Cost.** Up to 8 KiB of hashes in each shard, and up to 4,096 descriptions while the store is down. Beyond that the salvage says only that there were more.
+
+**Test.** `TestASalvageNamesEachLostChangeUntilItIsRepeatedOrGivenUp`.
