@@ -30,6 +30,8 @@ type estate struct {
 	*onebox.Cluster
 	chain      uint64
 	old, other *onebox.Store
+	// What write has been told is saved.
+	acknowledged ledger
 }
 
 func estateSettings() *tampv1.Settings {
@@ -45,7 +47,7 @@ func inEstate(t *testing.T, test func(*estate)) {
 func inEstateWith(t *testing.T, settings *tampv1.Settings, test func(*estate)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
-		e := &estate{old: onebox.NewStore(), other: onebox.NewStore()}
+		e := &estate{old: onebox.NewStore(), other: onebox.NewStore(), acknowledged: ledger{}}
 		e.Cluster = onebox.New(t, onebox.Options{Shards: estateShards, Settings: settings, Stores: map[string]*onebox.Store{onebox.Endpoint: e.old, otherStore: e.other}})
 		e.chain = e.Genesis.GetClusterId()
 		for shard := range uint32(estateShards) {
@@ -68,7 +70,7 @@ func (e *estate) tableIn(shard uint32) onebox.Table {
 func (e *estate) write() {
 	for shard := range uint32(estateShards) {
 		if table := e.tableIn(shard); table.Info() != nil {
-			table.Ingest(1)
+			e.acknowledged = e.acknowledged.with(table.Name, table.Ingest(1)...)
 		}
 		must(e.T, chores.Settle(e.T.Context(), e, shard))
 	}
@@ -133,6 +135,15 @@ func (e *estate) loseDisks(endpoint, point string) {
 	e.Cluster = e.BeginRestoreIn(endpoint, point)
 }
 
+func (e *estate) enterAll(phase tampv1.ChainPhase) {
+	for shard := range uint32(estateShards) {
+		now, err := chores.AskChain(e.T.Context(), e, shard)
+		must(e.T, err)
+		_, err = chores.LogChain(e.T.Context(), e, shard, &wire.ChainStep{Tenure: now.GetTenure(), Step: &wire.ChainStep_Enter{Enter: phase}})
+		must(e.T, err)
+	}
+}
+
 // takeOver adds the consent that every recovery needs. It fails if some shard has yet to arrive.
 func (e *estate) takeOver(req *tampv1.TakeoverRequest) error {
 	ctx, cancel := context.WithTimeout(e.T.Context(), 2*aMoment)
@@ -195,8 +206,11 @@ func (e *estate) cutPower() {
 }
 
 func (e *estate) mendStores() {
-	e.old.Before(nil)
-	e.other.Before(nil)
+	for _, store := range []*onebox.Store{e.old, e.other} {
+		store.Before(nil)
+		store.Spoil(nil)
+		store.Garble(nil)
+	}
 }
 
 func wantRefusal(t *testing.T, err error, advice string) {

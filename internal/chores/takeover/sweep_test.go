@@ -5,7 +5,6 @@ import (
 	"flag"
 	"fmt"
 	"io/fs"
-	"maps"
 	"regexp"
 	"runtime/debug"
 	"slices"
@@ -21,6 +20,7 @@ import (
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
 )
 
 var faultEvery = flag.Int("fault-every", usualFaultEvery(), "how many of a recovery's requests apart its faults are tried; 1 tries all, in some minutes")
@@ -40,7 +40,7 @@ func usualFaultEvery() int {
 type record struct {
 	cloned     backup.ID
 	thenAt     time.Time
-	then, last map[string]string
+	then, last ledger
 	// It was acknowledged, and waits for a salvage.
 	upload string
 }
@@ -49,7 +49,8 @@ type record struct {
 // and a revocation. The second store ends with all the files, and with the chain from before the last three.
 func (e *estate) live() (r record) {
 	imported := e.Create("imported")
-	e.old.Edit(func(d onebox.Disk) { d["outside/1"] = make([]byte, 10) })
+	e.old.Edit(func(d onebox.Disk) { d["outside/1"] = []byte("an old row") })
+	e.acknowledged = e.acknowledged.with(imported.Name, "an old row")
 	imported.Do(&wire.Command{Op: &wire.Command_Import{Import: &tampv1.ImportRequest{
 		Table: imported.Name, Id: imported.Info().GetId(), Runs: []*tampv1.Run{{Files: []*tampv1.File{{Path: "outside/1", Bytes: 10, Rows: 1}}}},
 	}}})
@@ -59,7 +60,7 @@ func (e *estate) live() (r record) {
 
 	e.tableIn(0).Do(&wire.Command{Op: &wire.Command_CreateCredential{CreateCredential: &tampv1.CreateCredentialRequest{Name: "leaked", Role: tampv1.Role_ROLE_READER, Digest: make([]byte, 32)}}})
 	time.Sleep(5 * time.Second)
-	r.cloned, r.then = e.backUp(), e.tables()
+	r.cloned, r.then = e.backUp(), e.acknowledged
 	_, err := backup.Lend(e.T.Context(), chores.Machine{}, e, r.cloned, &tampv1.BackupUses{Clones: []uint64{7}})
 	must(e.T, err)
 	r.thenAt = time.Now()
@@ -69,13 +70,13 @@ func (e *estate) live() (r record) {
 	dropped.PauseDeleting(false)
 	dropped.Drop()
 	e.tableIn(0).Do(&wire.Command{Op: &wire.Command_DeleteRows{DeleteRows: &wire.DeleteRows{
-		Table: e.tableIn(0).Info().GetId(), Deletion: &tampv1.Deletion{Request: 1}, Filter: &tampv1.RowFilter{Keys: []*tampv1.KeyRange{{MinKey: []byte("k"), MaxKey: []byte("k")}}},
+		Table: e.tableIn(0).Info().GetId(), Deletion: &tampv1.Deletion{Request: 1, Description: "a deletion"}, Filter: &tampv1.RowFilter{Keys: []*tampv1.KeyRange{{MinKey: []byte("k"), MaxKey: []byte("k")}}},
 	}}})
 	e.tableIn(0).Do(&wire.Command{Op: &wire.Command_RevokeCredential{RevokeCredential: &tampv1.RevokeCredentialRequest{Name: "leaked"}}})
 	for shard := range uint32(estateShards) {
 		must(e.T, chores.Settle(e.T.Context(), e, shard))
 	}
-	r.last = e.tables()
+	r.last = e.acknowledged.without(dropped.Name).with(e.tableIn(0).Name, "a deletion")
 	return r
 }
 
@@ -110,31 +111,11 @@ func (e *estate) wantPromises(r record) {
 	if !slices.ContainsFunc(e.backups(), func(h *wire.BackupHold) bool { return backup.IDOf(h) == r.cloned && len(h.Uses.GetClones()) == 1 }) {
 		e.T.Error("the clone's backup is not kept")
 	}
-	for shard := range uint32(estateShards) {
-		e.Look(shard, func(c *catalog.Catalog) {
-			store, err := e.Open(c.ChainStore())
-			must(e.T, err)
-			needed := maps.Collect(c.LostUploads())
-			for image := range c.Images() {
-				maps.Insert(needed, image.NeededFiles)
-			}
-			for path := range needed {
-				if len(store.Paths(path)) == 0 {
-					e.T.Errorf("the store lacks %s", path)
-				}
-			}
-		})
-	}
+	e.wantClonesRows(r)
 	e.Look(0, func(c *catalog.Catalog) {
 		if list := c.Credentials().GetCredentials(); len(list) != 1 || !list[0].Revoked {
 			e.T.Errorf("the credentials are %v", list)
 		}
-		for path := range c.LostUploads() {
-			if path == r.upload {
-				return
-			}
-		}
-		e.T.Errorf("no salvage knows of %s", r.upload)
 	})
 }
 
@@ -142,9 +123,9 @@ func (e *estate) wantPromises(r record) {
 type procedure struct {
 	name string
 	// The store that the next restore names.
-	next     string
-	goesBack bool
-	ready    func(*estate, record) func() error
+	next               string
+	goesBack, salvages bool
+	ready              func(*estate, record) func() error
 }
 
 func procedures() []procedure {
@@ -166,12 +147,7 @@ func procedures() []procedure {
 			return takingOver(e, "")
 		}},
 		{name: "the takeover after an override", ready: func(e *estate, _ record) func() error {
-			for shard := range uint32(estateShards) {
-				now, err := chores.AskChain(e.T.Context(), e, shard)
-				must(e.T, err)
-				_, err = chores.LogChain(e.T.Context(), e, shard, &wire.ChainStep{Tenure: now.GetTenure(), Step: &wire.ChainStep_Enter{Enter: chainstate.AwaitingTakeover}})
-				must(e.T, err)
-			}
+			e.enterAll(chainstate.AwaitingTakeover)
 			return takingOver(e, "")
 		}},
 		{name: "a takeover in a copy of the bucket", next: otherStore, ready: func(e *estate, _ record) func() error {
@@ -187,6 +163,7 @@ func procedures() []procedure {
 			e.loseToARestore()
 			return takingOver(e, "")
 		}},
+		{name: "a salvage", salvages: true, ready: func(e *estate, _ record) func() error { return e.salvage }},
 		{name: "a move, and then the old store", ready: moving},
 		{name: "a move, and then the new store", next: otherStore, ready: moving},
 		{name: "a restore that ends a move", next: otherStore, ready: func(e *estate, _ record) func() error {
@@ -199,11 +176,13 @@ func procedures() []procedure {
 	}
 }
 
-// What one request meets. The first three are followed by a repeat of the command, if that fails.
+// What one request meets. The first five are followed by a repeat of the command, if that fails.
 const (
-	failed = "failed"
-	spoilt = "spoilt"
-	absent = "called absent"
+	failed   = "failed"
+	spoilt   = "spoilt"
+	absent   = "called absent"
+	cutShort = "listed without its last"
+	misSized = "listed with a wrong size"
 	// After these the stores stay down until the operator's next step.
 	thenRestored  = "cut off"
 	thenUndone    = "cut off and undone"
@@ -217,6 +196,19 @@ func (e *estate) strike(fault string, request int32) *atomic.Int32 {
 	for _, store := range []*onebox.Store{e.old, e.other} {
 		if fault == spoilt {
 			store.Spoil(func(onebox.Request) bool { return count.Add(1) == request })
+			continue
+		}
+		if fault == cutShort || fault == misSized {
+			store.Garble(func(page []s3store.Entry) []s3store.Entry {
+				switch {
+				case count.Add(1) != request:
+				case fault == cutShort:
+					return page[:len(page)-1]
+				default:
+					page[len(page)-1].Bytes ^= 1
+				}
+				return page
+			})
 			continue
 		}
 		store.Before(func(r onebox.Request) error {
@@ -237,9 +229,9 @@ func (e *estate) strike(fault string, request int32) *atomic.Int32 {
 func TestARecoveryThatMeetsAFaultAtAnyRequestLosesNothing(t *testing.T) {
 	t.Parallel()
 	for i, p := range procedures() {
-		for k, fault := range []string{thenRestored, failed, spoilt, absent, thenRepeated, thenRestarted, thenUndone} {
+		for k, fault := range []string{thenRestored, failed, spoilt, absent, thenRepeated, thenRestarted, thenUndone, cutShort, misSized} {
 			every := *faultEvery
-			if k > 2 && every > 1 {
+			if k > 2 && fault != cutShort && every > 1 {
 				every *= 3
 			}
 			if fault == thenUndone && !p.goesBack || every > moreThanAnyMakes {
@@ -260,7 +252,7 @@ func TestARecoveryThatMeetsAFaultAtAnyRequestLosesNothing(t *testing.T) {
 // try reports whether the procedure made so many requests.
 func (e *estate) try(p procedure, fault string, request int32) bool {
 	r := e.live()
-	run, want := p.ready(e, r), []map[string]string{r.last}
+	run, want := p.ready(e, r), []ledger{r.last}
 	count := e.strike(fault, request)
 	err := run()
 	reached := count.Load() >= request
@@ -281,14 +273,17 @@ func (e *estate) try(p procedure, fault string, request int32) bool {
 		}
 		must(e.T, err)
 	}
-	if p.goesBack && err == nil {
+	if (p.goesBack || p.salvages) && err == nil {
 		want = nil
+	}
+	if p.salvages {
+		want = append(want, r.last.with(e.tableIn(0).Name, r.upload))
 	}
 	if p.goesBack {
 		want = append(want, r.then)
 	}
 	if err == nil {
-		e.wantTables(want...)
+		e.wantOneOf(want...)
 		e.wantPromises(r)
 	}
 	// An operator names the new store only once the cluster has.
@@ -300,11 +295,15 @@ func (e *estate) try(p procedure, fault string, request int32) bool {
 	})
 	e.cutPower()
 	if halfDone := e.recoverAsAdvised(next, fault == thenUndone); halfDone && fault == thenUndone {
-		want = []map[string]string{r.last}
+		want = []ledger{r.last}
 	} else if halfDone {
-		want = []map[string]string{r.then}
+		want = []ledger{r.then}
 	}
-	e.wantTables(want...)
+	state := e.wantOneOf(want...)
+	if e.afterwards(state); p.salvages {
+		state = r.last
+	}
+	e.wantOneOf(state.with(e.tableIn(0).Name, r.upload))
 	e.wantPromises(r)
 	return reached
 }

@@ -93,8 +93,12 @@ func (p *plan) run(ctx context.Context, report *tampv1.TakeoverReport) error {
 		return err
 	}
 	if p.req.GetAcceptDataLoss() {
+		mayGainFiles := slices.ContainsFunc(p.shards, func(s *shardPlan) bool { return s.old != nil && s.chain.MayWrite() })
 		// All stop first, so that no two of a cluster's shards serve from different sides of one takeover.
 		err := chores.Each(p.Env, len(p.shards), len(p.shards), func(i int) error { return p.halt(ctx, p.shards[i]) })
+		if err == nil && mayGainFiles { // Those are only in the store that it is leaving.
+			err = p.survey(ctx, nil)
+		}
 		if err == nil {
 			err = p.eachLoad(p.shards, func(s *shardPlan) error { return p.take(ctx, s) })
 		}

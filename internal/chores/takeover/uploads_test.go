@@ -1,10 +1,15 @@
 package takeover_test
 
 import (
+	"context"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -54,4 +59,33 @@ func TestARecoveryInAnotherStoreLooksForTheUploadsOfASalvage(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A heckler is a cluster that calls a function just before a shard is first halted.
+type heckler struct {
+	chores.Logger
+	shard  uint32
+	before func()
+}
+
+func (h heckler) Log(ctx context.Context, id uint32, commands ...*wire.Command) (*wire.Outcome, error) {
+	if id == h.shard && commands[0].GetChain().GetEnter() == chainstate.AwaitingTakeover {
+		h.before()
+	}
+	return h.Logger.Log(ctx, id, commands...)
+}
+
+func TestATakeoverInACopyOfTheBucketLooksForTheFilesThatCameBeforeItStoppedWrites(t *testing.T) {
+	t.Parallel()
+	inEstate(t, func(e *estate) {
+		e.enterAll(chainstate.Copy)
+		e.other.Mount(e.old.Copy())
+		o, req := e.Operator(), &tampv1.TakeoverRequest{MovedTo: otherStore, AcceptDataLoss: true}
+		o.Cluster = heckler{e, 1, sync.OnceFunc(func() { e.acknowledged = e.acknowledged.with(e.tableIn(1).Name, e.tableIn(1).Ingest(1)...) })}
+		_, err := o.Takeover(e.T.Context(), req)
+		wantRefusal(e.T, err, "--allow-missing")
+		e.other.Mount(e.old.Copy())
+		must(e.T, e.takeOver(req))
+		e.wantOneOf(e.acknowledged)
+	})
 }

@@ -35,6 +35,7 @@ type Store struct {
 	quota         int
 	before, after Hook
 	spoils        func(Request) bool
+	garbles       func([]s3store.Entry) []s3store.Entry
 	requests      []Request
 }
 
@@ -94,6 +95,9 @@ func (s *Store) After(h Hook) { s.Edit(func(Disk) { s.after = h }) }
 
 // Spoil flips a bit in the answer to each GET that it chooses. The object stays sound.
 func (s *Store) Spoil(chooses func(Request) bool) { s.Edit(func(Disk) { s.spoils = chooses }) }
+
+// Garble has f change each page of a listing, unless it is nil.
+func (s *Store) Garble(f func([]s3store.Entry) []s3store.Entry) { s.Edit(func(Disk) { s.garbles = f }) }
 
 // Requests returns those since the last call.
 func (s *Store) Requests() (requests []Request) {
@@ -175,6 +179,9 @@ func (s *Store) List(ctx context.Context, prefix, after string) (page []s3store.
 		paths := d.under(prefix, after)
 		for _, path := range paths[:min(len(paths), s3store.PageSize)] {
 			page = append(page, s3store.Entry{Path: path, Bytes: int64(len(d[path]))})
+		}
+		if s.garbles != nil && len(page) > 0 {
+			page = s.garbles(page)
 		}
 		return nil
 	})

@@ -69,9 +69,10 @@ type Upload struct {
 	Commit, Release *wire.Command
 }
 
-// Upload puts a file of so many rows in the shard's store.
+// Upload puts a file of so many rows in the shard's store. It holds its own path.
 func (t Table) Upload(lease *wire.Outcome, rows uint64) Upload {
 	path, data := rules.Prefix(lease.Root, catalog.TableID(lease.TableId), lease.Lease.Token)+"f", make([]byte, 1<<10)
+	copy(data, path)
 	t.options.Stores[lease.Lease.Store.GetEndpoint()].Edit(func(d Disk) { d[path] = data })
 	file := &tampv1.File{Path: path, Bytes: uint64(len(data)), Rows: rows, Checksum: new(checksumOf(data))}
 	result := rules.ResultOf(&tampv1.CommitRequest{Token: lease.Lease.Token, Runs: []*tampv1.Run{{Files: []*tampv1.File{file}}}})
