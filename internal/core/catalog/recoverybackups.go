@@ -9,9 +9,9 @@ import (
 // Nothing tells a recovery from its rehearsal beside a cluster that is only stopped. The backup from its start is all that
 // would bring that cluster's tables back, so it stays until an operator deletes it.
 
-// tagsAtRecovery follows the start of a takeover's epoch.
+// tagsAtRecovery follows the start of a takeover's epoch. One that starts a chain, as a clone's does, takes it from nobody.
 func (c *Catalog) tagsAtRecovery() {
-	if c.Level() < wire.Level4 || UnregisteredTag(c.backups.Backups) == nil {
+	if c.Level() < wire.Level4 || c.chain.GetNamed() == 0 || UnregisteredTag(c.backups.Backups) == nil {
 		return
 	}
 	for _, h := range c.backups.change().Holds {

@@ -16,10 +16,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/dev/local"
 	"github.com/quarrystone/tamp/internal/dev/store/storetest"
 	"github.com/quarrystone/tamp/internal/server/servertest"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -45,12 +47,26 @@ func (o operator) genesis() *tampv1.Genesis {
 	return status.GetGenesis()
 }
 
-// turnOver ends every backup that may expire.
+// deleteRecoveryBackups is the last step after a real recovery.
+func (o operator) deleteRecoveryBackups() {
+	o.t.Helper()
+	held, err := o.client().HeldBackups(o.ctx)
+	must(o.t, err)
+	for _, b := range held.Backups {
+		record := &wire.BackupHold{}
+		if must(o.t, record.UnmarshalVT(b.Record)); catalog.IsOfRecovery(record) && b.Uses.SizeVT() == 0 {
+			o.tamp("backup", "delete", b.Id, "--yes")
+		}
+	}
+}
+
+// turnOver ends every backup that has no use.
 func (o operator) turnOver() {
 	o.t.Helper()
 	o.tamp("config", "set", "--backups-kept", "1")
 	cluster, newest := o.client(), o.tamp("backup", "create")
 	o.await("the other backups to expire", func() bool {
+		o.deleteRecoveryBackups()
 		held, err := cluster.HeldBackups(o.ctx)
 		must(o.t, err)
 		if held.Backups[len(held.Backups)-1].Id != newest { // An epoch's has come later.

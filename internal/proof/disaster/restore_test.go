@@ -368,6 +368,7 @@ func TestRestoringAnEarlierBackupLeavesTheLaterOnesWhole(t *testing.T) {
 	r.tamp("config", "set", "--backups-kept", "1")
 	r.tamp("backup", "create")
 	r.await("the garbage to go", func() bool {
+		r.deleteRecoveryBackups()
 		return slices.Equal(r.store.files(), slices.Sorted(slices.Values(slices.Concat(r.liveFiles("t0"), r.liveFiles("t1"), r.liveFiles("later")))))
 	})
 	r.wantRows("t0", 4)
@@ -559,7 +560,8 @@ func TestARestoreKeepsTheFilesOfAnExportedBackupThatIsMissing(t *testing.T) {
 	r.store.wantFiles(files)
 	r.tamp("backup", "delete", exported, "--exported", "--yes")
 	r.await("its files to go", func() bool {
-		r.tamp("backup", "create") // Those from the takeovers expire.
+		r.tamp("backup", "create")
+		r.deleteRecoveryBackups()
 		return r.store.hasNone(files)
 	})
 }
