@@ -186,6 +186,7 @@ func TestDisksFromBeforeABackupAndItsExportLearnOfBoth(t *testing.T) {
 				w.wantBackup(expires, files...)
 				w.keepBackups(1)
 				time.Sleep(time.Minute)
+				w.deleteBackup(w.epochs()[len(w.epochs())-1]) // The takeover's.
 				newest := w.backUp()
 				w.wantAfterAWhile(kept, files...)
 				w.wantBackups(id, newest)
