@@ -210,6 +210,14 @@ func writeRuns(ctx context.Context, task *worker.Task, data *worker.Scratch, fil
 		return nil, err
 	}
 	w.Sorts = true
+	respelled := task.NewScratch()
+	defer respelled.Close()
+	if err := w.RestoreNames(respelled, data, data.Size()); err != nil {
+		return nil, err
+	} else if respelled.Size() > 0 {
+		data.Close()
+		data = respelled
+	}
 	if err := w.AdmitByID(ctx, data, data.Size()); errors.Is(err, parquet.ErrNoRows) && file.Rows == 0 {
 		return nil, nil
 	} else if err != nil {

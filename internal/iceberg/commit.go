@@ -23,13 +23,15 @@ type commitRequest struct {
 }
 
 type update struct {
-	Action   string         `json:"action"`
-	UUID     string         `json:"uuid"`
-	Schema   *metadata.Type `json:"schema"`
-	SchemaID int            `json:"schema-id"`
-	Ref      string         `json:"ref-name"`
-	Head     int64          `json:"snapshot-id"`
-	Snapshot snapshot       `json:"snapshot"`
+	Action   string          `json:"action"`
+	UUID     string          `json:"uuid"`
+	Schema   *metadata.Type  `json:"schema"`
+	SchemaID int             `json:"schema-id"`
+	Ref      string          `json:"ref-name"`
+	Head     int64           `json:"snapshot-id"`
+	Snapshot snapshot        `json:"snapshot"`
+	Spec     metadata.Layout `json:"spec"`
+	Order    metadata.Layout `json:"sort-order"`
 }
 
 // A snapshot is one that an engine has made.
@@ -72,6 +74,9 @@ func (s *Server) commit(r *request) error {
 		return err
 	}
 	wanted, err := body.change(metadata.UUID(found))
+	if err == nil {
+		err = body.checkLayouts(found)
+	}
 	if err == nil && (wanted.schema != nil || wanted.appends != nil) {
 		before := found
 		if found, err = s.declareColumns(r, found, wanted); err == nil && found.GetId() != before.GetId() {
@@ -149,6 +154,24 @@ func (c *commitRequest) change(uuid string) (wanted change, _ error) {
 		return wanted, unsupported("Tamp keeps no snapshot that is not made the head of main; nothing was changed")
 	}
 	return wanted, nil
+}
+
+// checkLayouts refuses a creation whose partitions or order have changed since it was staged.
+func (c *commitRequest) checkLayouts(table *tampv1.Table) error {
+	for _, u := range c.Updates {
+		if u.Action != "add-spec" && u.Action != "add-sort-order" {
+			continue
+		}
+		shape, err := metadata.ShapeOf(table.GetSpec())
+		if err != nil {
+			return err
+		}
+		if u.Action == "add-spec" && !shape.HasSpec(u.Spec) || len(u.Order.Fields) > 0 && !shape.HasOrder(u.Order) {
+			return unsupported(`a table keeps the partitions and order that its creation began with, so %s is refused; nothing was changed. `+
+				`Drop the empty table with "tamp table drop", and give them from the start`, u.Action)
+		}
+	}
+	return nil
 }
 
 var (

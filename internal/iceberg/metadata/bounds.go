@@ -126,7 +126,12 @@ func (c *boundedColumn) appendBinary(to []byte, value string, lower bool) []byte
 			f = math.Copysign(0, -1)
 		}
 		if c.typ == "float" {
-			return binary.LittleEndian.AppendUint32(to, math.Float32bits(float32(f)))
+			// pyiceberg rounds a literal to 32 bits for rows but not for bounds, so these take in all that round to them.
+			outwards := float32(math.Inf(1))
+			if lower {
+				outwards = -outwards
+			}
+			return binary.LittleEndian.AppendUint32(to, math.Float32bits(math.Nextafter32(float32(f), outwards)))
 		}
 		return binary.LittleEndian.AppendUint64(to, math.Float64bits(f))
 	default:

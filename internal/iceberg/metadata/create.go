@@ -113,16 +113,33 @@ func (c *conversion) field(t *Type, name string, id int32, required bool, depth 
 
 // A Creation is the part of a request for a new table that Tamp keeps.
 type Creation struct {
-	Schema *Type `json:"schema"`
-	Spec   struct {
-		Fields []PartitionField `json:"fields"`
-	} `json:"partition-spec"`
-	Order struct {
-		Fields []struct {
-			PartitionField
-			Direction string `json:"direction"`
-		} `json:"fields"`
-	} `json:"write-order"`
+	Schema *Type  `json:"schema"`
+	Spec   Layout `json:"partition-spec"`
+	Order  Layout `json:"write-order"`
+}
+
+// A Layout is a partition spec or a sort order, as an engine sends it.
+type Layout struct {
+	Fields []layoutField `json:"fields"`
+}
+
+type layoutField struct {
+	PartitionField
+	Direction string `json:"direction"`
+}
+
+// HasSpec reports whether engines divide the table's rows in this way.
+func (s *Shape) HasSpec(spec Layout) bool {
+	return slices.EqualFunc(spec.Fields, s.PartitionFields(s.DefaultSpec()), func(f layoutField, own PartitionField) bool {
+		return f.SourceID == own.SourceID && f.Transform == own.Transform
+	})
+}
+
+// HasOrder reports whether the table is sorted in this way.
+func (s *Shape) HasOrder(order Layout) bool {
+	return slices.EqualFunc(order.Fields, s.SortBy, func(f layoutField, name string) bool {
+		return s.Column(name) != nil && f.SourceID == s.Column(name).ID && f.Transform == "identity" && f.Direction == "asc"
+	})
 }
 
 // NewSchema returns the table's. With no order, it is sorted by its time column, or else by the first that has an order.

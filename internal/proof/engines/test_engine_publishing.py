@@ -8,7 +8,9 @@ import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from pyiceberg.exceptions import CommitFailedException
+from pyiceberg.exceptions import BadRequestError, CommitFailedException
+from pyiceberg.expressions import EqualTo
+from pyiceberg.transforms import IdentityTransform
 from readers import catalog, cli, client, planning_catalog, publish, sql
 from test_engine_tables import store
 
@@ -59,6 +61,40 @@ def test_polars_takes_the_stores_endpoint_from_a_loads_config(name: str, monkeyp
         nobody.bind(("127.0.0.1", 0))
         monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{nobody.getsockname()[1]}")
         assert pl.scan_iceberg(table, storage_options=table.config).collect().rows() == [(1,)]
+
+
+def test_bounds_hide_no_float_that_a_literal_rounds_to(name: str) -> None:
+    rows = pa.table({"id": [0, 1, 2], "v": pa.array([0.1, 0.7, 1.5], pa.float32())})
+    publish(name, rows.schema)
+    client.choose_bounds(name, ["v"])
+    for n in range(3):
+        client.append(name, rows[n : n + 1], window=n)
+    table = catalog().load_table(("default", name))
+    for where, wanted in {"v >= 0.7": [1, 2], "v = 0.7": [1], "v <= 0.1": [0], "v IN (0.1, 0.7)": [0, 1]}.items():
+        assert sorted(table.scan(where).to_arrow()["id"].to_pylist()) == wanted
+        assert len(table.scan(where).plan_files()) == len(wanted)
+
+
+@pytest.mark.parametrize("change", ["add-spec", "add-sort-order", ""])
+def test_a_creation_keeps_the_layout_that_it_began_with(name: str, change: str) -> None:
+    rows = pa.table({"id": [1], "k": ["a"]})
+    creation = catalog().create_table_transaction(("default", name), rows.schema)
+    if change == "add-spec":
+        creation.update_spec().add_identity("k").commit()
+    elif change:
+        creation.update_sort_order().asc("k", IdentityTransform()).commit()
+    creation.append(rows)
+    with pytest.raises(BadRequestError, match=change) if change else contextlib.nullcontext():
+        creation.commit_transaction()
+    assert len(cli("scan", name).splitlines()) == (0 if change else 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pyiceberg takes the literal to be out of range")
+def test_known_bug_pyiceberg_finds_no_infinity_of_32_bits(name: str) -> None:
+    rows = pa.table({"id": [1], "v": pa.array([float("inf")], pa.float32())})
+    publish(name, rows.schema)
+    client.append(name, rows)
+    assert catalog().load_table(("default", name)).scan(EqualTo("v", float("inf"))).count() == 1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its request is that of an append, which never conflicts")

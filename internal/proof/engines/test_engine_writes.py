@@ -152,6 +152,14 @@ def test_tables_are_created_with_partitions_and_gain_columns(name: str) -> None:
     check(name, [None, Filter("note", "IS NULL")])
 
 
+def test_engines_append_to_columns_whose_names_they_respell(name: str) -> None:
+    rows = pa.table({"id": [1], "user-id": [2], "2 é": ["a"], "s": [{"a.b": [3]}], "a_x2Db": [4]})
+    publish(name, rows.schema, sort_by=["user-id"])
+    catalog().load_table(("default", name)).append(rows)
+    sql(f"INSERT INTO {name} SELECT * FROM {name}")
+    assert scanned(name)[1] == rows.to_pylist() * 2
+
+
 def test_other_changes_are_refused(name: str) -> None:
     publish(name, EVENTS)
     publish(name + "_other", EVENTS)
