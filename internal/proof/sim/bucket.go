@@ -288,6 +288,7 @@ func (b bucket) Delete(_ context.Context, paths []string) (failed map[string]err
 				// The object comes back with the real store, but the request is judged like any other.
 				if !check.IsOwnRecord(b.w.root(), path) {
 					b.w.reach("delete lost with the store")
+					b.cameBack[path] = true
 					b.w.recordAccess("collector", check.Access_ACCESS_DELETE, path, nil)
 				}
 				continue

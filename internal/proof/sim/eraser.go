@@ -194,7 +194,7 @@ func (e *erasure) doomedFiles(filter *tampv1.RowFilter) (paths []string) {
 
 func (e *erasure) checkErased() {
 	for _, path := range e.doomed {
-		if e.reach("checked: erased files"); e.store.objects[path] != nil {
+		if e.reach("checked: erased files"); e.store.objects[path] != nil && !e.store.cameBack[path] {
 			e.fail("a deletion is said to be erased, and the store still has its rows in %s", path)
 		}
 	}

@@ -31,6 +31,8 @@ type store struct {
 	// had holds the files that have ever been here. If incomplete is set, an operator has given up the others.
 	had        map[string]bool
 	incomplete bool
+	// cameBack holds the files that were deleted while the store lacked them, and so return with the real one.
+	cameBack map[string]bool
 	// takenInto says that a takeover has come here from the other store. It asks for the files, and not for the backups' links.
 	takenInto bool
 	// mixed says that one shard's chain was copied in beside another's, which may be of a rival. No design makes one backup of those.
@@ -82,7 +84,7 @@ func (o *object) size() uint64 { return uint64(len(o.rows)) * rowBytes }
 func (u *universe) addStore(address *tampv1.Store) *store {
 	s := &store{
 		universe: u, address: address, promises: newPromises(), heads: map[uint32]*link{}, written: map[*link]bool{}, had: map[string]bool{}, lapsed: map[backup.ID]bool{},
-		objects: map[string]*object{}, lost: map[string]*object{}, sole: map[string]bool{},
+		objects: map[string]*object{}, lost: map[string]*object{}, sole: map[string]bool{}, cameBack: map[string]bool{},
 		imported: map[string]uint64{}, released: map[string]bool{}, own: map[string][]byte{},
 	}
 	u.stores = append(u.stores, s)
