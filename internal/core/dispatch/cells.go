@@ -33,6 +33,8 @@ type cell struct {
 	firstHint [1]hint // Room for them, since most cells have only one.
 	// The rules for space, and for a quiet cell, are yet to be tried on its present runs.
 	spaceUntried, quietUntried bool
+	// The latter were tried early, since the table was pressed, and so left out the runs above a job.
+	aboveJobsUntried bool
 	// It has had an ingest since its timer last ended, so the rule of space is to be tried at the next.
 	spaceSoon bool
 	// The picker has met a run that divides it.

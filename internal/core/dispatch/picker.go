@@ -162,6 +162,9 @@ func (p *picker) pick() (choice, bool) {
 		p.table.dropHint(c)
 		p.misses++
 	}
+	if c.aboveJobsUntried && p.quiet(p.table, c) {
+		c.aboveJobsUntried, c.quietUntried = false, true
+	}
 	if c.quietUntried {
 		quiet := p.quiet(p.table, c) || pressed(p.table.Table)
 		if runs := p.settle(quiet); runs != nil {
@@ -336,6 +339,7 @@ func (p *picker) awaitsDeletion(run *catalog.Run) bool {
 // A table that is only pressed has jobs enough.
 func (p *picker) settleAboveJobs() []seenRun {
 	if !p.quiet(p.table, p.cell) {
+		p.cell.aboveJobsUntried = true
 		return nil
 	}
 	runs := p.look(math.MaxInt64, 2*widest(p.policy()))

@@ -72,3 +72,19 @@ func TestAQuietCellsNewerRunsMergeBesideAJobThatTheyWouldNotJoin(t *testing.T) {
 		})
 	}
 }
+
+func TestRunsAboveAJobMergeOnceQuietThoughTheirTableWasPressedBefore(t *testing.T) {
+	r := newRig(t, &tampv1.Policy{QuietMs: 1000, MaxBacklogRuns: 3}, "t")
+	r.ingest("t", 0, 1000, 1000)
+	if r.pass(time.Second); r.start() == nil {
+		t.Fatal("the old runs did not merge")
+	}
+	r.ingest("t", 0, ones(5)...)
+	if job := r.start(); job != nil {
+		t.Fatalf("before the cell was quiet, a slot got %v", job)
+	}
+	r.pass(time.Second)
+	if job := r.start(); len(inputs(job)) != 5 {
+		t.Errorf("once the cell was quiet, a slot got %v", job)
+	}
+}

@@ -70,7 +70,7 @@ func (d *Dispatcher) setTimer(t *table, c *cell) {
 		}
 	}
 	wakesMs = min(wakesMs, d.nextSinkingMs(t, c))
-	if c.quietUntried {
+	if c.quietUntried || c.aboveJobsUntried {
 		wakesMs = min(wakesMs, c.arrivedMs+int64(policy.GetQuietMs()))
 	}
 	if c.spaceSoon {
