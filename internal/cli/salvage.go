@@ -85,13 +85,13 @@ func (c *salvageCmd) print(out *console, report *tampv1.SalvageReport) error {
 
 func printLostChanges(out *console, changes []*tampv1.LostChange) {
 	if len(changes) > 0 {
-		fmt.Fprintln(out.stderr, "A takeover has left out these changes, which no salvage repeats. Repeat those that are still wanted. --give-up forgets the others.")
+		fmt.Fprintln(out.stdout, "A takeover has left out these changes, which no salvage repeats. Repeat those that are still wanted. --give-up forgets the others.")
 	}
 	for _, change := range changes {
 		if change.Table == "" {
-			fmt.Fprintf(out.stderr, "  In the cluster: %s.\n", words.Printable(change.Description))
+			fmt.Fprintf(out.stdout, "  In the cluster: %s.\n", words.Printable(change.Description))
 		} else {
-			fmt.Fprintf(out.stderr, "  In table %s: %s.\n", words.Printable(change.Table), words.Printable(change.Description))
+			fmt.Fprintf(out.stdout, "  In table %s: %s.\n", words.Printable(change.Table), words.Printable(change.Description))
 		}
 	}
 }

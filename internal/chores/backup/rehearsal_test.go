@@ -27,3 +27,24 @@ func TestKnownBugWhatAnImageDropsIsLostOnceItsEpochsBackupExpires(t *testing.T) 
 		known.Bug(t, wrong)
 	})
 }
+
+func TestWhatARehearsedRestoreDropsStaysUntilAnOperatorDeletesItsBackup(t *testing.T) {
+	inWorld(t, func(t *testing.T, original world) {
+		file := original.Ingest(1)[0]
+		time.Sleep(time.Minute)
+		rehearsal := original.restoreLatest()
+		rehearsal.PauseDeleting(false)
+		rehearsal.Drop()
+		for range 3 {
+			time.Sleep(time.Minute)
+			rehearsal.backUp()
+		}
+		rehearsal.wantAfterAWhile(true, file)
+		if got := rehearsal.Status(0).GetChain().GetOverdueRecoveryBackups(); got != 1 {
+			t.Fatalf("status tells of %d backups that wait to be deleted", got)
+		}
+		rehearsal.wantBackup(rehearsal.epochs()[0], file)
+		rehearsal.deleteBackup(rehearsal.epochs()[0])
+		rehearsal.wantAfterAWhile(false, file)
+	})
+}

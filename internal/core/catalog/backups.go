@@ -227,7 +227,7 @@ func PastTheCount(b *wire.Backups, settings *tampv1.Settings, chain uint64) (pas
 		if h.OldLayout && h.Cluster != chain {
 			continue
 		}
-		if (newer >= settings.GetBackupsKept() || h.Epoch && newerEpochs >= maxEpochBackups) && h.Uses.SizeVT() == 0 {
+		if (newer >= settings.GetBackupsKept() || h.Epoch && newerEpochs >= maxEpochBackups) && h.Uses.SizeVT() == 0 && !IsOfRecovery(h) {
 			past = append(past, h)
 		}
 		if h.Epoch {

@@ -69,7 +69,7 @@ func TestACopyOfTheDataFoldersLeavesTheStoreAloneUntilATakeover(t *testing.T) {
 	r.write("t2", 1, 1)
 	r.tamp("backup", "create")
 	r.returnTo(copies)
-	r.awaitPhase(chainstate.Copy)
+	r.awaitPhase(chainstate.Lost, chainstate.Halted)
 	r.tamp(takeover()...)
 	r.wantRows("t0", 2)
 	r.wantRefusedPut("was exported", "t1", 2)

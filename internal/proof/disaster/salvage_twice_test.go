@@ -43,3 +43,21 @@ func TestGivingUpSparesTheWritesOfALaterTakeoverWhoseObstacleNoReportHasShown(t 
 	r.tamp("salvage", "--as-newest")
 	r.wantValues("t", "new", "y")
 }
+
+func TestASalvageNamesTheLostChangesThatAreNoWrites(t *testing.T) {
+	r := start(t, oneNode)
+	r.tamp("table", "create", "t")
+	r.tamp("table", "create", "dropped")
+	r.add("t", "k", "v")
+	r.loseTo(func() {
+		r.tamp("table", "drop", "dropped", "--yes")
+		r.tamp("table", "drop-windows", "t", "--window", "0", "--yes")
+		r.tamp("config", "set", "--backups-kept", "7")
+	}, func() {})
+	r.wantOutput("In table dropped: its drop.", "salvage", "--dry-run")
+	r.wantOutput("In table t: the drop of all rows from window 0", "salvage", "t")
+	r.wantOutput("In the cluster: a change of --backups-kept to 7.", "salvage", "--give-up")
+	if said := r.tamp("salvage"); said != "There is nothing to salvage." {
+		t.Errorf("after giving up, it says %q", said)
+	}
+}
