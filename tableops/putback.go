@@ -37,6 +37,16 @@ func (o ReplaceOptions) putBack(ctx context.Context, store worker.Store, table *
 	return report, nil
 }
 
+// putBackBorrowed takes nobody's word for a copy, since another cluster would read it too.
+func (o ReplaceOptions) putBackBorrowed(ctx context.Context, store worker.Store, table *tampv1.Table, run *tampv1.Run) (ReplaceReport, error) {
+	o.TrustCopies = false
+	report, err := o.putBack(ctx, store, table, run)
+	if errors.Is(err, ErrUnprovenCopy) {
+		err = errors.New(err.Error() + ". The file is borrowed, so mend it in the cluster that owns it")
+	}
+	return report, err
+}
+
 // A localCopy is a store in which every object has the bytes of one local file.
 type localCopy struct {
 	worker.Store

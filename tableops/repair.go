@@ -9,6 +9,7 @@ import (
 	"path"
 	"regexp"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -102,10 +103,18 @@ func (c Cluster) ReplaceFiles(ctx context.Context, o ReplaceOptions) (ReplaceRep
 		return ReplaceReport{}, err
 	}
 	defer store.Close()
-	if !isSetApart {
-		return o.putBack(ctx, store, table, run)
+	isShared := func(given Copy) bool {
+		return table.Borrowed && !strings.HasPrefix(given.Path, conn.Node.GetSettings().GetRoot()+"/")
 	}
-	return o.replace(ctx, conn, store, table.Spec, run, copies)
+	switch {
+	case isSetApart:
+		return o.replace(ctx, conn, store, table.Spec, run, copies)
+	case !slices.ContainsFunc(o.Copies, isShared):
+		return o.putBack(ctx, store, table, run)
+	case conn.Node.GetGenesis().GetClonedFrom() != nil:
+		return ReplaceReport{}, errors.New("nothing was changed: a clone writes only under its own root, so mend the file in the cluster that owns it")
+	}
+	return o.putBackBorrowed(ctx, store, table, run)
 }
 
 func (o ReplaceOptions) replace(ctx context.Context, conn *connection, store worker.Store, spec *tampv1.TableSpec, run *tampv1.Run, copies map[string]string) (ReplaceReport, error) {

@@ -64,6 +64,14 @@ func (c *Catalog) releaseUnneeded(req *tampv1.ReleaseUnneededRequest) *wire.Outc
 		}
 		c.addGarbage(t, names, record.CountFiles(), 0, record.By) // Their sizes are not kept.
 	})
+	if files > 0 && len(t.deletions.GetEnded()) > 0 && c.Level() >= wire.Level4 {
+		// They waited for these objects, and now wait for that garbage.
+		ended := c.changeDeletions(t).Ended
+		for i := range ended {
+			ended[i] = copyOfDeletion(ended[i])
+			ended[i].LastGarbage = t.garbage.Last()
+		}
+	}
 	if t.unneeded.Totals().Files == 0 {
 		c.withUnneeded.Delete(t.table)
 	}

@@ -1,0 +1,29 @@
+package catalog
+
+import (
+	"testing"
+
+	"github.com/quarrystone/tamp/internal/core/garbage"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+func TestADeletionIsErasedOnlyOnceItsReleasedFilesAreGone(t *testing.T) {
+	t.Parallel()
+	c := &backedUp{Catalog: New(0, 1, nil)}
+	applyLines(t, c.Catalog, `create_table {spec {name: "t" format: "f"}}`, `import {table: "t" id: 64 runs {window: 1 old(a)}}`)
+	c.act(t, "delete drop1 finish")
+	collect := func() {
+		table := c.Table("t")
+		c.touch(table)
+		table.garbage.Collect(&wire.Collected{Through: table.garbage.Last()}, func(r garbage.Record) { c.keepUnneeded(table, r) })
+	}
+	collect()
+	applyLines(t, c.Catalog, `release_unneeded {id: 64 through: 1}`)
+	if d := c.lastDeletion(); d.State != tampv1.DeletionState_DELETION_STATE_DONE || d.KeptBy != "the delete delay" {
+		t.Errorf("while the file is in the store, the deletion is %v", d)
+	}
+	if collect(); c.lastDeletion().State != tampv1.DeletionState_DELETION_STATE_ERASED {
+		t.Errorf("in the end it is %v", c.lastDeletion())
+	}
+}
