@@ -13,7 +13,7 @@ func TestARepairLeavesAnotherClustersFileAlone(t *testing.T) {
 	path, other, copied := r.liveFiles("t")[0], r.liveFiles("other")[0], filepath.Join(t.TempDir(), "copy")
 	// Such files have the same size and, since their blocks end with their own, the same checksum. This one is given no digest.
 	r.store.put(contents{"old/1.sst": r.store.contents(path)[path]})
-	must(t, os.WriteFile(copied, []byte(r.store.contents(other)[other]), 0o600))
+	must(t, os.WriteFile(copied, r.store.contents(other)[other], 0o600))
 	r.tamp("table", "create", "imported")
 	r.tamp("import", "--prefix", "old", "--table", "imported")
 	backup := r.tamp("backup", "create")

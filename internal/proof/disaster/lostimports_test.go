@@ -66,7 +66,9 @@ func (r *rig) importUnsaved(table, manifest string, flags ...string) {
 		return found.GetFiles() > 0
 	})
 	giveUp()
-	<-ended
+	if <-ended == nil {
+		r.t.Fatal("an import was confirmed, though the store lacks it")
+	}
 }
 
 func (r *rig) wantError(err error, text string) {
