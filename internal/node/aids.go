@@ -3,19 +3,15 @@ package node
 import (
 	"bytes"
 	"errors"
-	"io"
 	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
-	"github.com/quarrystone/tamp/internal/core/outbox"
 	"github.com/quarrystone/tamp/internal/core/replica"
-	"github.com/quarrystone/tamp/internal/core/segment"
 	"github.com/quarrystone/tamp/internal/core/shard"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -23,6 +19,8 @@ import (
 
 // A rebuild must know where the chain is now, and the entries between one of its links and the snapshot.
 // The snapshot may be damaged, or older than a move of the store, so both are kept beside it.
+
+const unreadableAid = "a file that only a rebuild from the store needs cannot be read"
 
 // A notedSite is where the chain was when the replica was last up to date.
 type notedSite struct {
@@ -42,7 +40,7 @@ func (h *shardHost) siteOf(settings *tampv1.Settings, chain uint64) catalog.Chai
 func (h *shardHost) loadRebuildAids(boot *replica.Boot) {
 	usable := func(err error) bool {
 		if err != nil && !errors.Is(err, os.ErrNotExist) {
-			h.logger.Warn("a file that only a rebuild from the store needs cannot be read", "cause", err)
+			h.logger.Warn(unreadableAid, "cause", err)
 		}
 		return err == nil
 	}
@@ -102,36 +100,4 @@ func (h *shardHost) chainSites(known catalog.ChainSite) (sites []catalog.ChainSi
 		add(catalog.New(h.id, 1, h.member.genesis.GetSettings()).ChainSite()) // That fills in the defaults.
 	}
 	return sites
-}
-
-func (h *shardHost) saveAnnex(file uint64, annex *segment.Annex) error {
-	if annex == nil {
-		return nil
-	}
-	return h.annexes.Save(file, annex.After, stoppableState{h.ctx, annex})
-}
-
-// annexCopy gives a copied or rebuilt snapshot the replica's own trail, if its log leads there, and otherwise its preface.
-func (h *shardHost) annexCopy(file uint64, place *wire.Snapshot, preface *wire.Unshipped) error {
-	var annex *segment.Annex
-	if err := h.call(h.ctx, func(time.Duration) { annex = h.shard.Sequel(place) }); err != nil {
-		return err
-	}
-	if annex == nil && preface != nil {
-		annex = &segment.Annex{WriterTo: outbox.Annex(func() *wire.Unshipped { return preface })}
-	}
-	return h.saveAnnex(file, annex)
-}
-
-func (h *shardHost) trailOf(file uint64) shard.Trail {
-	return func(visit func(*wire.Unshipped) error) error {
-		return h.annexes.Read(file, func(r io.Reader) error { return outbox.ScanAnnex(stoppableReader{h.ctx, r}, visit) })
-	}
-}
-
-// giveUpTrail is for a disk so short that ingests are refused. One that filled could not even log the link that would free it.
-func (h *shardHost) giveUpTrail() {
-	if found, err := h.annexes.GiveUpEarlier(); found {
-		h.logger.Warn("the disk is short, so this node no longer keeps the earlier log that the store may lack. Until the store has caught up, only another replica can mend its catalog", "failure", err)
-	}
 }

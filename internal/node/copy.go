@@ -18,7 +18,7 @@ import (
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
-// A copy is the donor's segments that the recipient lacks, and then its checkpoint.
+// A copy is the donor's segments that the recipient lacks, then its checkpoint, and then the trail of that.
 
 const (
 	// A failed copy is reported no sooner than this, so that a dead donor is not dialled in a tight loop.
@@ -31,6 +31,11 @@ const (
 
 // A full disk would stop the node's other replicas too.
 var errNoRoomToCopy = errors.New("the disk has no room for the copy beside the old state: enlarge it, or restart this member with an empty folder, --name and --join")
+
+func (n *Node) hasRoomToCopy() bool {
+	size, free := n.diskSpace()
+	return free >= diskReserve(size)/4
+}
 
 // received keeps the segments that have lately come from one donor, so that a copy which fails or comes too late need not start again.
 type received struct {
@@ -97,7 +102,7 @@ func (h *shardHost) FetchSnapshot(from, ticket, file uint64) {
 func (h *shardHost) storeCopy(file uint64, place *wire.Snapshot, from io.Reader) (state any, bytes uint64, err error) {
 	if state, bytes, err = h.snapshots.Receive(file, from, h.decode); err == nil {
 		copied := state.(*shard.State)
-		err = cmp.Or(h.holdSegments(file, copied.Named()), h.annexCopy(file, place, copied.Preface()))
+		err = cmp.Or(h.holdSegments(file, copied.Named()), h.annexCopy(file, place, copied.Preface(), from))
 	}
 	if err != nil && !errors.Is(err, logstore.ErrBadSource) && h.ctx.Err() == nil {
 		h.outlast("store a snapshot", err) // The replica tries again by itself.
@@ -148,7 +153,7 @@ func (h *shardHost) receiveSegments(from io.Reader, donor uint64, files map[segm
 	writes, failed := errgroup.WithContext(h.ctx)
 	writes.SetLimit(segmentsInFlight)
 	err = segment.Receive(from, func(info segment.Info, data []byte) error {
-		if size, free := h.node.diskSpace(); free < diskReserve(size)/4 {
+		if !h.node.hasRoomToCopy() {
 			return errNoRoomToCopy
 		}
 		moved += uint64(len(data))
@@ -234,5 +239,11 @@ func (r receiver) Donate(ctx context.Context, request *wire.CopySnapshotRequest)
 	if err == nil && state == nil {
 		err = errors.New("it is damaged, or has restarted or entered a new term since it offered")
 	}
-	return snapshot, func(w io.Writer) error { return sendState(w, segments, request.Segments, state) }, err
+	return snapshot, func(w io.Writer) error {
+		if err := sendState(w, segments, request.Segments, state); err != nil {
+			return err
+		}
+		h.sendTrail(ctx, w, state)
+		return nil
+	}, err
 }

@@ -53,8 +53,6 @@ type reserves struct {
 	shortage  *wire.Shortage
 	// diskTight says that the log should give back the room that it can do without.
 	diskTight bool
-	// diskShort says that ingests are refused for want of disk.
-	diskShort bool
 	// memoryTight says that whatever can be read or made again should give back memory.
 	memoryTight bool
 }
@@ -67,11 +65,10 @@ func judgeReserves(gauges []gauge, files uint64) *reserves {
 			continue
 		}
 		r.diskTight = r.diskTight || g.name == "disk"
-		r.diskShort = r.diskShort || g.name == "disk" && g.used >= g.large
 		r.warnings = append(r.warnings, fmt.Sprintf(
 			`uses %s of %s. The largest tables' ingests are refused from %s, and all from %s. See "Memory or disk runs short" in the runbook`,
 			humanize.IBytes(g.used), g.name, humanize.IBytes(g.large), humanize.IBytes(g.allTables)))
-		if g.used >= g.allTables {
+		if g.used >= g.allTables && (r.shortage == nil || r.shortage.LargeTableFiles > 0) {
 			r.shortage = &wire.Shortage{Reason: "is short of " + g.name}
 		} else if g.used >= g.large && r.shortage == nil {
 			r.shortage = &wire.Shortage{Reason: "is short of " + g.name, LargeTableFiles: max(files/largeTableShare, 1)}

@@ -159,9 +159,6 @@ func (h *shardHost) sweepSegments(closeIdle bool) {
 		h.logger.Warn("could not remove an old piece of the catalog; the next restart will", "cause", err)
 	}
 	h.received.dropIfOlder(keepReceivedFor)
-	if reserves := h.node.reserves.Load(); reserves != nil && reserves.diskShort {
-		h.giveUpTrail()
-	}
 	if closeIdle {
 		h.segments.CloseIdle()
 	}

@@ -177,6 +177,28 @@ func TestAShardIsRebuiltAfterAnOutageThatOutlastsItsOutbox(t *testing.T) {
 	}
 }
 
+func TestAShardIsRebuiltOnTheMemberThatItMovedToDuringAnOutage(t *testing.T) {
+	store, down := aliasOf(t, storetest.Start(t).Store)
+	m := startOnlyMember(t, store)
+	down.Store(true)
+	m.untilSnapshot(m.ingest)
+	first := m.Node
+	m.config.Listen, m.config.Node.DataDir, m.config.Node.Name = servertest.HoldPort(t), t.TempDir(), "n2"
+	m.start()
+	_, err := first.AddNodes(t.Context(), &tampv1.AddNodesRequest{Addresses: []string{m.Address}})
+	check(t, err)
+	first.Await(t, "its removal", func(*tampv1.NodeStatus) bool {
+		_, err := first.RemoveNodes(t.Context(), &tampv1.RemoveNodesRequest{Names: []string{"n1"}})
+		return err == nil
+	})
+	m.Await(t, "the lead", func(s *tampv1.NodeStatus) bool { return len(s.Shards) > 0 && s.Shards[0].Leader == 2 })
+	first.Stop()
+	m.Stop()
+	down.Store(false)
+	m.client = connectTo(t, client.Config{}, m.Node)
+	m.checkRebuilt("*.snapshot")
+}
+
 func TestAShardIsRebuiltFromTheStoreThatItHasMovedTo(t *testing.T) {
 	present := storetest.Start(t).Store
 	former, retired := aliasOf(t, present)

@@ -12,6 +12,6 @@
 
 **Cost.** During such an outage each replica's disk grows by its log.
 
-**Limits.** A node gives up the earlier annexes, with a warning, once its disk is so short that ingests are refused. A full disk could not log the link that would free it. A member that falls so far behind as to copy a state gets no trail with it.
+**Limits.** A short disk, or a copy, [still lost the trail](a-short-disk-or-a-copy-lost-the-unshipped-log.md).
 
 **Tests.** `TestAShardIsRebuiltAfterAnOutageThatOutlastsItsOutbox`, `TestAnAnnexStaysWhileItIsInATrail`.

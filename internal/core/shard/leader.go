@@ -335,7 +335,7 @@ func (l *leader) appendLives(requests []request) []request {
 // appendGrants plans as late as it can: a job is formed only here, for a slot that is free.
 func (l *leader) appendGrants(requests []request) []request {
 	n := min(len(l.claims), entryLimit.Items)
-	throttled := n > 0 && (l.mustLook() || l.dispatcher.Throttle(l.backlog()) != "")
+	throttled := n > 0 && (l.mustLook() || l.throttleJobs() != "")
 	served := 0
 	// The grant that starts a large merge lists its parts, so grants are limited in bytes and work too. Other claims wait for the next entry.
 	for taken := (batcher.Size{}); served < n && !taken.Reaches(entryLimit); served++ {

@@ -220,7 +220,7 @@ func (s *Shard) Status() *tampv1.ShardStatus {
 		s.census.describe(status)
 		removedMs, dueBeforeMs, found := s.catalog.OldestDue()
 		status.GarbageLagMs = s.garbageLag.measure(s.now, removedMs, dueBeforeMs, found)
-		status.Throttled = cmp.Or(s.leader.slowLog(), s.leader.shortage(0), s.dispatcher.ThrottleIngests(s.leader.backlog()))
+		status.Throttled = cmp.Or(s.leader.slowLog(), s.leader.throttleJobs(), s.leader.shortage(0), s.dispatcher.ThrottleIngests(s.leader.backlog()))
 		status.KeepingUp = s.replica.KeepingUp()
 		s.dispatcher.DescribeReady(status)
 		for _, offer := range s.leader.offers {

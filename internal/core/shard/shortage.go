@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/timing"
@@ -39,6 +40,21 @@ func (l *leader) shortage(files uint64) string {
 		return ""
 	}
 	return reason
+}
+
+// ShortOfDisk is the reason that a door gives for that shortage.
+const ShortOfDisk = "is short of disk"
+
+// throttleJobs says why none is granted, or returns "". Merging usually frees room. But while the store lacks the log,
+// the disks keep all of it, and full ones could not even log the link that would free them.
+func (l *leader) throttleJobs() string {
+	if short := l.shortage(0); strings.HasSuffix(short, ShortOfDisk) {
+		var chain tampv1.ChainStatus
+		if l.outbox.Describe(l.now, l.catalog.Settings().GetShipEveryMs(), &chain); chain.GetLate() {
+			return short + ", and keeps the changes that have not reached the store"
+		}
+	}
+	return l.dispatcher.Throttle(l.backlog())
 }
 
 // admit returns the refusal of a command that must wait for now, or nil.

@@ -1,9 +1,12 @@
 package logstore
 
 import (
+	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -118,24 +121,52 @@ func (a *Annexes) Release(files ...uint64) error {
 		takeTrail(annexes, file)
 	}
 	for _, annex := range annexes {
-		err = errors.Join(err, a.remove(annex))
+		err = errors.Join(err, unlessMissing(a.of.fs.Remove(a.named(annex.name).path)))
 	}
 	return err
 }
 
-func (a *Annexes) remove(annex listedAnnex) error {
-	return unlessMissing(a.of.fs.Remove(a.named(annex.name).path))
+// A trail travels as two framed files: the earlier annexes, joined, and then the snapshot's own.
+// They stay apart, since a boot reads an annex into memory if it is the whole trail.
+
+// Send writes the trail that Save would make. If it fails, Receive finds what it wrote corrupt.
+func (a *Annexes) Send(to io.Writer, after uint64, content io.WriterTo) error {
+	if err := WriteFramed(to, aidMagic, joinedTrail{a, after}); err != nil {
+		return err
+	}
+	return WriteFramed(to, aidMagic, content)
 }
 
-// GiveUpEarlier frees the room of the annexes whose own snapshots have gone, and reports whether there were any.
-func (a *Annexes) GiveUpEarlier() (found bool, err error) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	annexes, err := a.list()
-	for file, annex := range annexes {
-		if !a.held[file] {
-			found, err = true, errors.Join(err, a.remove(annex))
-		}
+type joinedTrail struct {
+	of   *Annexes
+	file uint64
+}
+
+func (t joinedTrail) WriteTo(w io.Writer) (written int64, err error) {
+	err = t.of.Read(t.file, func(r io.Reader) error {
+		n, err := io.Copy(w, r)
+		written += n
+		return err
+	})
+	if errors.Is(err, errNoTrail) {
+		return 0, nil
 	}
-	return found, err
+	return written, err
+}
+
+// Receive is like Save, for a trail that another member has sent.
+func (a *Annexes) Receive(file uint64, from io.Reader) error {
+	var after uint64
+	err := ReadFramed(from, aidMagic, func(r io.Reader) error {
+		earlier := bufio.NewReader(r)
+		if _, err := earlier.Peek(1); errors.Is(err, io.EOF) {
+			return nil
+		}
+		after = rand.Uint64() | 1
+		return a.Save(after, 0, earlier)
+	})
+	if err == nil {
+		err = ReadFramed(from, aidMagic, func(r io.Reader) error { return a.Save(file, after, bufio.NewReader(r)) })
+	}
+	return cmp.Or(err, a.Release(after))
 }

@@ -38,9 +38,7 @@ func TestAnAnnexStaysWhileItIsInATrail(t *testing.T) {
 	replace(5, 6, 0, "d")
 	expect(6, "d", 1)
 	replace(6, 7, 6, "e")
-	if found, err := a.GiveUpEarlier(); !found || err != nil {
-		t.Errorf("nothing was given up: %v", err)
-	}
+	must(t, s.fs.Remove(a.Whole(6).path))
 	expect(7, "", 1)
 	replace(7, 8, 7, "f")
 	expect(8, "f", 1)

@@ -1,0 +1,118 @@
+package node
+
+import (
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/core/segment"
+	"github.com/quarrystone/tamp/internal/core/shard"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// inOutage returns three nodes that have saved some snapshots. Nothing ships their log, so their store lacks all of it.
+func inOutage(t *testing.T) (c *testCluster, diskShort *atomic.Bool) {
+	c, diskShort = emptyCluster(t, 3, 1, 3), &atomic.Bool{}
+	c.genesis.Settings = &tampv1.Settings{Store: &tampv1.Store{Endpoint: "http://store.invalid", Bucket: "b"}, ShipEveryMs: 200}
+	for _, n := range c.nodes {
+		n.cfg.SnapshotFloor = 1000 // So that little log is kept for others to copy.
+		n.cfg.diskSpace = func() (size, free uint64) {
+			if diskShort.Load() {
+				return 1 << 40, 1 << 29
+			}
+			return 1 << 40, 1 << 39
+		}
+	}
+	for _, n := range c.found().nodes {
+		c.lengthenTrail(n)
+	}
+	return c, diskShort
+}
+
+func (c *testCluster) lengthenTrail(n *testNode) {
+	c.write(n, 20)
+	h, err := n.hosting(0)
+	must(c.t, err)
+	want := n.Status().Shards[0].Snapshots + 3
+	c.eventually("snapshots are saved", func() bool {
+		c.write(n, 20)
+		must(c.t, h.call(c.t.Context(), func(time.Duration) { h.shard.Replica().SaveSnapshotSoon() }))
+		return n.Status().Shards[0].Snapshots >= want
+	})
+}
+
+// checkTrail requires what a node keeps apart from its catalog to make everything acknowledged.
+func (c *testCluster) checkTrail(n *testNode) {
+	c.t.Helper()
+	c.check(n)
+	h, err := n.hosting(0)
+	must(c.t, err)
+	state := shard.NewState(c.genesis, 0, segment.NewMemory())
+	replay := func(part *wire.Unshipped) error {
+		for _, entry := range part.GetEntries() {
+			if _, err := state.Replay(entry); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	must(c.t, h.call(c.t.Context(), func(time.Duration) {
+		file, logged := h.shard.Replica().SinceSnapshot(h.shard.Replica().Place())
+		if err = h.trailOf(file)(replay); err == nil {
+			err = replay(&wire.Unshipped{Entries: logged()})
+		}
+	}))
+	for _, name := range c.acknowledged {
+		if state.Current().Table(name) == nil {
+			c.t.Fatalf("without its catalog, %s would lose %s (%v)", n.member.Name, name, err)
+		}
+	}
+}
+
+func (c *testCluster) replaceDisk(n *testNode) {
+	c.crash(n)
+	must(c.t, os.RemoveAll(n.cfg.DataDir))
+	c.reboot(n)
+	c.start(n)
+	c.check(n)
+}
+
+func TestAShortDiskKeepsTheLogThatTheStoreLacks(t *testing.T) {
+	c, diskShort := inOutage(t)
+	diskShort.Store(true)
+	for _, n := range c.nodes {
+		c.eventually("the shortage shows", func() bool { return n.reserves.Load().shortage != nil })
+		h, err := n.hosting(0)
+		must(t, err)
+		h.sweepSegments(false)
+		c.checkTrail(n)
+	}
+	c.eventually("jobs wait too", func() bool {
+		leader, _ := c.roles()
+		return strings.Contains(leader.Status().GetShards()[0].GetThrottled(), "keeps the changes that have not reached the store")
+	})
+}
+
+func TestACopyBringsTheLogThatTheStoreLacks(t *testing.T) {
+	c, _ := inOutage(t)
+	for _, n := range c.nodes {
+		c.replaceDisk(n)
+		c.checkTrail(n)
+		c.lengthenTrail(n)
+	}
+	c.crash(c.nodes[0])
+	c.start(c.nodes[0])
+	c.checkTrail(c.nodes[0])
+}
+
+func TestADonorWhoseTrailIsDamagedStillGivesItsState(t *testing.T) {
+	c, _ := inOutage(t)
+	for _, n := range c.nodes[1:] {
+		c.damage(n, "shard-0/*-*.annex")
+	}
+	c.replaceDisk(c.nodes[0])
+	c.write(c.nodes[0], 1)
+}
