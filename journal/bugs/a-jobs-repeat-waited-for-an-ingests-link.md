@@ -1,4 +1,4 @@
-# A job's repeated result waited for an ingest's link (open)
+# A job's repeated result waited for an ingest's link
 
 **Found by** a model, by reading. It was its first guess at two slow commits in the simulator, which had [another cause](a-look-chased-its-own-links.md).
 
@@ -6,6 +6,8 @@
 
 **Cause.** After a cold start, the answer to an ingest under an earlier token waits for a link. Jobs were excepted by their open lease. A result that had committed, and whose answer was lost, had none any more.
 
-**A fix that was undone.** A result that gave `inputs_hash` was taken for a job's. But another fix had ingests give that field too. A model then saw `tamp put --producer` acknowledged with no link after a cold start, 4 times of 4, which can lose rows. Marking the verdict instead would change what is stored for every lease, and is not built.
+**A fix that was undone.** A result that gave `inputs_hash` was taken for a job's. But another fix had ingests give that field too. A model then saw `tamp put --producer` acknowledged with no link after a cold start, 4 times of 4, which can lose rows.
 
-**Tests.** `TestKnownBugAJobsRepeatedResultWaitsForAnIngestsLink`. `TestAnIngestThatGivesAHashStillWaitsForALinkAfterAPowerCut` failed with that fix.
+**Fix.** From level 4 a committed job's verdict has a spare bit set, and its repeat waits for no link. It takes no more memory.
+
+**Tests.** `TestAJobsRepeatedResultWaitsForNoIngestsLink`. `TestAnIngestThatGivesAHashStillWaitsForALinkAfterAPowerCut` failed with that fix.

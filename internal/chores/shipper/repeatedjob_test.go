@@ -1,18 +1,15 @@
 package shipper_test
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
-	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-func TestKnownBugAJobsRepeatedResultWaitsForAnIngestsLink(t *testing.T) {
-	var wrong error
+func TestAJobsRepeatedResultWaitsForNoIngestsLink(t *testing.T) {
 	inCluster(t, onebox.Options{}, func(c onebox.Table) {
 		c.Ingest(2)
 		job := &tampv1.Job{}
@@ -34,13 +31,10 @@ func TestKnownBugAJobsRepeatedResultWaitsForAnIngestsLink(t *testing.T) {
 		if got := c.Ask(commit); got.GetVerdict().GetKind() != tampv1.VerdictKind_VERDICT_KIND_COMMITTED {
 			c.T.Fatalf("the job's result heard %v", got)
 		}
-		if got := c.Ask(commit); got == nil {
-			wrong = errors.New("the job's repeated result has no answer")
-		} else if got.GetVerdict().GetKind() != tampv1.VerdictKind_VERDICT_KIND_ALREADY_COMMITTED {
+		if got := c.Ask(commit); got.GetVerdict().GetKind() != tampv1.VerdictKind_VERDICT_KIND_ALREADY_COMMITTED {
 			c.T.Errorf("the job's repeated result heard %v", got)
 		}
 	})
-	known.Bug(t, wrong)
 }
 
 func TestAnIngestThatGivesAHashStillWaitsForALinkAfterAPowerCut(t *testing.T) {

@@ -31,8 +31,9 @@ func (c *Catalog) commit(owner uint64, result *wire.Result) *wire.Outcome {
 		return invalid("the paths start with %q, and not with the lease's prefix, %q", in.path(from, ""), l.table.path(from, ""))
 	}
 	var fault *wire.Outcome
+	isJob := l.job != nil
 	switch {
-	case l.job != nil:
+	case isJob:
 		fault = c.commitAttempt(l, result, from)
 	case result.Rare.GetReplaces() != "":
 		fault = c.commitReplacement(l, result, from)
@@ -42,7 +43,11 @@ func (c *Catalog) commit(owner uint64, result *wire.Result) *wire.Outcome {
 	if fault != nil {
 		return fault
 	}
-	c.closeLease(l, committedVerdict(l.table.version, wholeFingerprint(result)))
+	committed := committedVerdict(l.table.version, wholeFingerprint(result))
+	if isJob && c.Level() >= wire.Level4 {
+		committed.state |= ofJob
+	}
+	c.closeLease(l, committed)
 	c.committedAt = l.table.version
 	return nil
 }

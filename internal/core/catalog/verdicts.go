@@ -33,6 +33,9 @@ type verdict struct {
 // uncompared marks an ingest whose sequence was used by a commit that it could not be compared with.
 const uncompared = 1<<endBits | uint64(endDuplicate)
 
+// ofJob marks, from level 4, a committed attempt at a job.
+const ofJob = 1 << 63
+
 var (
 	lateVerdict      = verdict{state: uint64(endLate)}
 	duplicateVerdict = verdict{state: uint64(endDuplicate)}
@@ -92,7 +95,7 @@ func (v verdict) outcome() *wire.Outcome {
 		endDuplicate: tampv1.VerdictKind_VERDICT_KIND_DUPLICATE,
 		endLate:      tampv1.VerdictKind_VERDICT_KIND_LATE,
 	}[v.end()]
-	return verdictOutcome(kind, Version(v.state>>endBits), "")
+	return verdictOutcome(kind, Version(v.state&^ofJob>>endBits), "")
 }
 
 func verdictOutcome(kind tampv1.VerdictKind, version Version, reason string) *wire.Outcome {
