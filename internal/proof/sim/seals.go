@@ -66,7 +66,8 @@ func (s *store) endsWithNoteBefore(l *link) bool {
 // A move keeps its incarnation, so one that only forgets its seal does not pass.
 func (s *store) wasLeftInATakeover(l *link) bool {
 	state := s.stateAt(l)
-	if !l.by.takenOver || s.storeAt(state.Recovery().GetLeft().GetStore()) != s {
+	// Its writer may be an image of the history that took over.
+	if !slices.ContainsFunc(s.worlds, func(w *world) bool { return w.takenOver }) || s.storeAt(state.Recovery().GetLeft().GetStore()) != s {
 		return false
 	}
 	for here := range s.written {
