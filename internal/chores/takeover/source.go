@@ -2,7 +2,9 @@ package takeover
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 
 	"github.com/quarrystone/tamp/internal/chores/chain"
 	"github.com/quarrystone/tamp/internal/core/catalog"
@@ -66,7 +68,29 @@ func (v *view) read(ctx context.Context, at place, listed *chain.Head) (from sou
 	if from.head.Gap != "" && (from.state != nil || !v.chain.Owns(string(from.head.Beyond))) {
 		from.gap = at.location.GetEndpoint() + " " + folder.DescribeGap(from.head)
 	}
-	return from, nil
+	if from.gap != "" && from.state != nil {
+		err = from.keepLaterPromises(ctx, folder)
+	}
+	return from, err
+}
+
+// keepLaterPromises gives the state the revocations and exports of the links beyond a gap. They need none of the log before them.
+func (s source) keepLaterPromises(ctx context.Context, folder chain.Folder) error {
+	var later catalog.LaterPromises
+	for _, name := range s.head.LinksAfter(s.head.Link.Name) {
+		_, entries, err := folder.Entries(ctx, name)
+		if _, damaged := errors.AsType[*chain.Fault](err); damaged || errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		for i := 0; err == nil && i < len(entries); i++ {
+			err = later.Add(entries[i])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	s.state.KeepLater(&later)
+	return nil
 }
 
 // oldSource has the last state of the store that a shard is leaving, if the cluster had begun to move from there.

@@ -99,7 +99,7 @@ func New(t *testing.T, o Options) *Cluster {
 	proto.Merge(settings, o.Settings)
 	im := Image{options: o, genesis: &tampv1.Genesis{
 		ClusterId: rand.Uint64(), Incarnation: rand.Uint32(), Shards: o.Shards, Replicas: o.Members, Level: cmp.Or(o.Level, wire.ReleaseLevel), Settings: settings,
-		RestoredFrom: o.restoredFrom, AcceptDataLoss: o.restoredFrom != "",
+		RestoredFrom: o.restoredFrom, AcceptDataLoss: o.restoredFrom != "", KeepCredentials: o.bare,
 	}}
 	for id := range uint64(o.Members) {
 		im.genesis.Members = append(im.genesis.Members, &tampv1.Member{Id: id + 1, Name: fmt.Sprint("n", id+1)})

@@ -43,7 +43,7 @@ func (c *Cluster) BeginRestore(from string) *Cluster {
 	return New(c.T, o)
 }
 
-// BeginRestoreIn is BeginRestore by an operator who names a store, and repeats none of the first settings.
+// BeginRestoreIn is BeginRestore by an operator who names a store, keeps the credentials, and repeats none of the first settings.
 func (c *Cluster) BeginRestoreIn(endpoint, from string) *Cluster {
 	c.T.Helper()
 	o := c.options

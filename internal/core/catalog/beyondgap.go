@@ -1,0 +1,48 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// LaterPromises are the revocations and the exports of tables in log that a recovery gives up, and can still read.
+type LaterPromises struct {
+	revoked, exported []string
+	digests           [][]byte
+}
+
+// Add takes each entry in turn.
+func (p *LaterPromises) Add(data []byte) error {
+	entry, err := wire.ReadEntry(data)
+	for err == nil && entry.More() {
+		var step wire.Step
+		step, err = entry.Next(&wire.Grant{})
+		switch alter, copied := step.Other.GetAlterTable(), step.Other.GetCopyCredential(); {
+		case step.Other.GetRevokeCredential() != nil:
+			p.revoked = append(p.revoked, step.Other.GetRevokeCredential().GetName())
+		case copied.GetRevoked():
+			p.digests = append(p.digests, copied.GetDigest())
+		case alter.GetExported():
+			p.exported = append(p.exported, alter.GetTable())
+		case alter != nil && alter.Exported != nil:
+			p.exported = slices.DeleteFunc(p.exported, func(name string) bool { return name == alter.GetTable() })
+		}
+	}
+	return err
+}
+
+// KeepLater is for a state that a takeover has loaded, and is about to log.
+func (c *Catalog) KeepLater(p *LaterPromises) {
+	c.entries++
+	for _, name := range p.revoked {
+		c.credentials.Revoke(name)
+	}
+	for _, digest := range p.digests {
+		c.credentials.RevokeDigest(digest)
+	}
+	for _, name := range p.exported {
+		c.alterTable(nil, &tampv1.AlterTableRequest{Table: name, Exported: new(true), DeletingPaused: new(true)})
+	}
+}
