@@ -1,6 +1,9 @@
 package sim
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // A shard goes on in one store only. It may go on in both for three reasons:
 //
