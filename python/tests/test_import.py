@@ -228,6 +228,20 @@ def test_a_deleted_value_leaves_the_categories_of_other_cells(
     assert (b"ann@" in stored, b"mia@" in stored) == (True, False)
 
 
+def test_a_deleted_value_leaves_the_categories_of_a_restored_import(
+    client: tamp.Client, command: Command, table: str
+) -> None:
+    rows = pa.table({"k": [1, 2], "user": pa.DictionaryArray.from_arrays([0, 1], ["ann@", "mia@"])})
+    client.create_table(table, pa.schema({"k": pa.int64(), "user": pa.string()}), sort_by=["k"])
+    upload(client, table, {"a/0.parquet": rows[:1], "b/0.parquet": rows[1:]})
+    assert "Imported 2 files" in command("import", "--prefix", f"lake/{table}", "--table", table)
+    for step in "backup create", f"table restore {table} --backup=latest --as=swept", "resume swept":
+        assert not command(*step.split()).startswith("failed")
+    client.delete_rows("swept", tamp.column("k") == 2).wait(120)
+    stored = stored_bytes(client, "swept")
+    assert (b"ann@" in stored, b"mia@" in stored) == (True, False)
+
+
 def test_a_deletion_says_that_ordered_categories_stay_until_they_are_dropped(client: tamp.Client, table: str) -> None:
     rows = pa.table({"k": [1, 2], "user": pa.DictionaryArray.from_arrays([0, 1], ["ann@", "mia@"], ordered=True)})
     client.create_table(table, rows.schema, sort_by=["k"])

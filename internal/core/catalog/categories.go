@@ -63,7 +63,7 @@ func countDroppedColumns(spec *tampv1.TableSpec) uint64 {
 // planSweep completes a new deletion from level 4, and the table's record of them.
 func (t *tableState) planSweep(d *wire.SavedDeletion, all *wire.Deletions) {
 	d.Ordered = hasOrderedCategories(t.spec)
-	d.Sweeps = t.cached.categories == inAnyFile || t.cached.categories == inImportedFiles && t.importedRuns > 0
+	d.Sweeps = t.cached.categories == inAnyFile || t.cached.categories == inImportedFiles && (t.importedRuns > 0 || t.source() != 0)
 	if drops := countDroppedColumns(t.spec); d.Sweeps && (all.SweptFrom == 0 || all.SweptDrops != drops) {
 		all.SweptFrom, all.SweptDrops = d.Shown.Number, drops
 	}
@@ -93,9 +93,10 @@ func filterIn(d *wire.SavedDeletion, cell Cell) *tampv1.RowFilter {
 }
 
 // mayHaveOthersValues reports whether a file may have categories that none of its rows has.
+// A restored table's copies do not say which were imported.
 func (t *tableState) mayHaveOthersValues(f *File) bool {
 	return f.Cleared < max(1, t.deletions.GetSweptFrom()) &&
-		(t.cached.categories == inAnyFile || t.cached.categories == inImportedFiles && f.Origin == imported)
+		(t.cached.categories == inAnyFile || t.cached.categories == inImportedFiles && (f.Origin == imported || t.source() != 0))
 }
 
 // keptAsCategories takes what keeps a deletion's files, or "".
