@@ -8,4 +8,7 @@
 
 **A second try.** A model then found such bytes still cut in a whole frame, and in a column's `array`. Both are kept now. Of 23 other ways to hold NumPy's bytes, text and times, none changed a value.
 
-**Test.** Several in `python/tests/test_sources.py`.
+**A third try.** A model found four more, which are now refused: a text in place of a column gave each row one letter, a `float16` among integers was cut, a masked array in a cell lost its mask, and a value under a key of bytes became null.
+Columns of Python's objects, other than text, now take one more pass.
+
+**Test.** Several in `python/tests/test_sources.py`, and `test_values_that_would_change_are_refused`.

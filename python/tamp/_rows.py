@@ -9,7 +9,15 @@ from ._columns import is_view, stores
 from ._errors import BadDataError
 from ._kernels import copied, without_unused_categories
 from ._run import without_views
-from ._sources import check_aligned, check_duckdb, check_objects, check_polars, for_arrow, frame_for_arrow
+from ._sources import (
+    check_aligned,
+    check_duckdb,
+    check_objects,
+    check_polars,
+    for_arrow,
+    frame_for_arrow,
+    may_change_objects,
+)
 
 
 def as_table(rows: Any) -> pa.Table:
@@ -69,7 +77,7 @@ def _with_index(rows: Any) -> pa.Table:
 def _uncut(frame: Any, table: pa.Table) -> pa.Table:
     """The table has the frame's columns, and then any levels of its index."""
     for i, field in enumerate(table.schema):
-        if stores(field.type, pa.types.is_temporal):
+        if may_change_objects(field.type):
             level = i - len(frame.columns)
             check_objects(field, frame.iloc[:, i] if level < 0 else frame.index.get_level_values(level))
     return table

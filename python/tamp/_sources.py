@@ -12,7 +12,7 @@ from typing import Any
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from ._columns import plain, stores
+from ._columns import plain
 from ._converting import leaves_of
 from ._errors import BadDataError
 
@@ -43,7 +43,8 @@ def for_arrow(name: str, values: Any) -> Any:
     """Returns a column in a form that pyarrow takes whole."""
     if isinstance(values, KeysView):
         return list(values)
-    if isinstance(values, Mapping | AbstractSet):  # It would take the keys, or any order.
+    # It would take the keys, any order, or one character for each row.
+    if isinstance(values, Mapping | AbstractSet | str | bytes | bytearray):
         raise BadDataError(f"column {name!r} is a {type(values).__name__}; give its values as a list")
     if _is_of("polars", values) and hasattr(values, "to_frame"):
         check_polars(values.to_frame(str(name)))
@@ -120,20 +121,38 @@ def check_duckdb(rows: Any, table: pa.Table) -> None:
 
 def check_objects(field: pa.Field, values: Any) -> None:
     """Arrow gives objects the type of the first, with microseconds at most, and cuts the rest to fit."""
-    if isinstance(values, pa.Array | pa.ChunkedArray) or not stores(field.type, pa.types.is_temporal):
+    if isinstance(values, pa.Array | pa.ChunkedArray) or not may_change_objects(field.type):
         return
     values = getattr(getattr(values, "dtype", None), "categories", values)
     if str(getattr(values, "dtype", "object")) == "object":
-        _check_times(field.name, plain(field.type), values)
+        _check_objects(field.name, plain(field.type), list(values))
 
 
-def _check_times(name: str, kind: pa.DataType, values: Iterable[Any]) -> None:
+def may_change_objects(kind: pa.DataType) -> bool:
+    kind = plain(kind)
+    return bool(kind.num_fields or pa.types.is_primitive(kind))
+
+
+def _check_objects(name: str, kind: pa.DataType, values: list[Any]) -> None:
+    classes = {each.__name__ for each in set(map(type, values))}
+    if "float16" in classes and kind != pa.float16():
+        raise BadDataError(
+            f"column {name!r} has float16 beside other numbers, which Arrow would cut; give them one type"
+        )
+    if "MaskedArray" in classes and any(value.mask.any() for value in values if hasattr(value, "mask")):
+        raise BadDataError(f"column {name!r} has masked arrays, whose masks Arrow would drop; give each one's tolist()")
     if pa.types.is_struct(kind):
         records = [value for value in values if isinstance(value, dict)]
+        if len({isinstance(key, str) for key in set(itertools.chain.from_iterable(records))}) > 1:
+            raise BadDataError(
+                f"column {name!r} has both text and bytes as keys, and Arrow would lose values; use text"
+            )
         for member in kind:
-            _check_times(name, member.type, (record.get(member.name) for record in records))
+            _check_objects(name, member.type, [record.get(member.name) for record in records])
     elif kind.num_fields:
-        _check_times(name, kind.field(0).type, (item for v in values if isinstance(v, Iterable) for item in v))
+        # NumPy's arrays of numbers have one type each, and may be long.
+        lists = (v for v in values if isinstance(v, Iterable) and getattr(getattr(v, "dtype", v), "kind", "O") in "OmM")
+        _check_objects(name, kind.field(0).type, list(itertools.chain.from_iterable(lists)))
     elif pa.types.is_temporal(kind):
         for value in values:
             if _is_cut(value, kind):

@@ -57,6 +57,10 @@ CHANGED: dict[str, Callable[[], Any]] = {
     "number": lambda: of([NOON.date(), 20200102]),
     "labels": lambda: of({0: 5, 1: 6}),
     "unaligned": lambda: {"k": pd.Series([1, 2]), "v": pd.Series([2, 1], [1, 0])},
+    "letters": lambda: of("eu"),
+    "half": lambda: of([0, np.float16(1.5)]),
+    "masked": lambda: pd.DataFrame(of([np.ma.masked_equal([1, -999], -999), None])),
+    "keys": lambda: of([{"a": 1}, {b"a": 2}]),
     "latin": lambda: of(LATIN),
 }
 
