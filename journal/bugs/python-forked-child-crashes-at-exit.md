@@ -14,4 +14,6 @@
 
 **Without glibc.** Other C libraries tell no handler the status. There the fork has `sys.monitoring` report how its outermost frame ends. `test_a_fork_exits_without_glibc` hides `on_exit` to show it. It has not run on macOS or musl.
 
-**Still open.** Python 3.11 lacks `sys.monitoring`, and an embedded or interactive Python's status does not follow from that frame (`test_a_fork_of_python_3_11_exits_without_glibc`).
+Python 3.11 lacks `sys.monitoring`, so there the fork traces that frame, unless a debugger already does. That slows its calls (`test_a_fork_of_python_3_11_exits_without_glibc`).
+
+**Still open.** An embedded or interactive Python's status does not follow from that frame (`test_a_fork_of_an_embedded_python_exits_without_glibc`).

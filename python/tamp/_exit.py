@@ -3,10 +3,13 @@
 import atexit
 import contextlib
 import ctypes
+import dis
 import os
 import sys
+import traceback
 from collections.abc import Callable
-from types import CodeType
+from types import CodeType, FrameType
+from typing import Any
 
 import pyarrow as pa
 import pyarrow.fs
@@ -68,7 +71,7 @@ def _watch_status() -> None:
     """Only glibc tells a handler the status. Elsewhere it follows from how the program's outermost frame ends."""
     monitoring = getattr(sys, "monitoring", None)
     is_script = sys.orig_argv and not sys.flags.inspect and not hasattr(sys, "ps1")
-    if not is_refused() or not monitoring or not is_script or hasattr(ctypes.CDLL(None), "on_exit"):
+    if not is_refused() or not is_script or hasattr(ctypes.CDLL(None), "on_exit"):
         return
     frame = sys._getframe()
     while frame.f_back:
@@ -81,6 +84,9 @@ def _watch_status() -> None:
             told = outcome.code if isinstance(outcome, SystemExit) else isinstance(outcome, BaseException)
             _status = int(told if isinstance(told, int) else told is not None)
 
+    if not monitoring:
+        _trace(frame, ended)
+        return
     # A fork of a fork has its parent's watch.
     with contextlib.suppress(ValueError):
         monitoring.use_tool_id(_TOOL, "tamp")
@@ -88,6 +94,26 @@ def _watch_status() -> None:
         monitoring.register_callback(_TOOL, monitoring.events.PY_UNWIND, ended)
         monitoring.set_local_events(_TOOL, outermost, monitoring.events.PY_RETURN)
         monitoring.set_events(_TOOL, monitoring.events.PY_UNWIND)
+
+
+def _trace(outermost: FrameType, ended: Callable[[CodeType, int, object], None]) -> None:
+    """Python 3.11 can only trace, which slows every call. A child of multiprocessing runs no exit handler, and is spared that."""
+    callers = (frame.f_globals.get("__name__") for frame, _ in traceback.walk_stack(sys._getframe()))
+    if sys.gettrace() or "multiprocessing.popen_fork" in callers:
+        return
+    raised = None
+
+    def see(frame: FrameType, event: str, detail: Any) -> Any:
+        nonlocal raised
+        if event == "exception":
+            raised = detail[1]
+        elif event == "return":
+            has_returned = dis.opname[frame.f_code.co_code[frame.f_lasti]].startswith("RETURN_")
+            ended(frame.f_code, 0, None if has_returned else raised)
+        return see
+
+    outermost.f_trace, outermost.f_trace_lines = see, False
+    sys.settrace(lambda *_: None)
 
 
 if hasattr(os, "register_at_fork"):

@@ -42,6 +42,6 @@ def test_a_scan_tries_as_often_as_its_filesystem_is_set_to(monkeypatch: pytest.M
         assert len(tries) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only glibc and sys.monitoring tell the status")
-def test_a_fork_of_python_3_11_exits_without_glibc() -> None:
-    assert statuses_of_forks("del sys.monitoring; tamp._forks.note_use()") == [7, 0, 1, 1, 0]
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only glibc tells such a program's status")
+def test_a_fork_of_an_embedded_python_exits_without_glibc() -> None:
+    assert statuses_of_forks("sys.orig_argv = []; tamp._forks.note_use()") == [7, 0, 1, 1, 0]

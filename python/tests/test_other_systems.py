@@ -14,6 +14,10 @@ def test_a_fork_exits_without_glibc(client: tamp.Client, table: str) -> None:
     assert statuses_of_forks(read) == [7, 0, 1, 1, 0]
 
 
+def test_a_fork_of_python_3_11_exits_without_glibc() -> None:
+    assert statuses_of_forks("vars(sys).pop('monitoring', None); tamp._forks.note_use()") == [7, 0, 1, 1, 0]
+
+
 def statuses_of_forks(before: str) -> list[int]:
     code = f"""
 import ctypes, os, signal, sys, tamp, tamp._exit, types
