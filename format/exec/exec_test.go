@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/proof/fakes/memstore"
+	"github.com/quarrystone/tamp/internal/proof/parsers"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
@@ -213,8 +214,14 @@ func FuzzResult(f *testing.F) {
 	f.Add(`{"files":[{"name":"../x","min_key":"","max_key":""},null]}`)
 	f.Add(`{"bad_input":{"path":"/d/in/1-0"}} `)
 	f.Add(`null`)
+	f.Add(`{"files":[|{},|{}]}`)
+	f.Add(`{"drops":|[|1|]|}`)
 	j := describe(newTask(nil), "/d")
 	f.Fuzz(func(t *testing.T, stdout string) {
+		stdout = parsers.Grown(stdout)
+		if err := parsers.CheckMemory(len(stdout), func() { _, _ = parseResult([]byte(stdout), j) }); err != nil {
+			t.Fatal(err)
+		}
 		r, err := parseResult([]byte(stdout), j)
 		if err != nil {
 			return

@@ -2,10 +2,10 @@ package parsers
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"net/http"
 	"net/http/httptest"
-	"runtime"
 	"strings"
 	"testing"
 
@@ -13,16 +13,15 @@ import (
 
 	"github.com/quarrystone/tamp/format/parquet"
 	"github.com/quarrystone/tamp/internal/chores/backup"
+	"github.com/quarrystone/tamp/internal/cli/rowfile"
 	"github.com/quarrystone/tamp/internal/columns"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/predicate"
 	"github.com/quarrystone/tamp/internal/iceberg/metadata"
+	"github.com/quarrystone/tamp/internal/manifest"
 	"github.com/quarrystone/tamp/internal/server/gateway"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
-
-// A parser may allocate so much, and so much more for each byte of its text.
-const baseBytes, bytesPerByte = 16 << 20, 1000
 
 type noNode struct{}
 
@@ -48,17 +47,24 @@ func findKey(text string) {
 	_, _ = parquet.KeyRange(spec, key, "")
 }
 
-// grown repeats every other part of a text that "|" divides, which nests it deeply or makes a long list of it.
-func grown(text string) string {
-	const aboutBytes = 100_000
-	parts, repeated := strings.Split(text, "|"), 1
-	for i := 1; i < len(parts); i += 2 {
-		repeated += len(parts[i])
+func readIcebergFilter(text string) {
+	shape := must(metadata.ShapeOf(&tampv1.TableSpec{FormatOptions: `{"sort_by":["n"],"columns":{"n":"INT64","d":"INT64/DECIMAL(18,2)","s":"BYTE_ARRAY/STRING"}}`}))
+	var filter any
+	decoder := json.NewDecoder(strings.NewReader(text))
+	if decoder.UseNumber(); decoder.Decode(&filter) != nil {
+		return
 	}
-	for i := 1; i < len(parts); i += 2 {
-		parts[i] = strings.Repeat(parts[i], aboutBytes/repeated)
+	metadata.Residual(filter)
+	if p, _ := shape.Predicate(filter, false); p != nil {
+		_, _ = shape.Bind(p)
 	}
-	return strings.Join(parts, "")
+}
+
+func readIcebergCreation(text string) {
+	var c metadata.Creation
+	if json.Unmarshal([]byte(text), &c) == nil {
+		_, _ = c.NewSchema()
+	}
 }
 
 func FuzzAParsersMemoryIsInProportionToItsText(f *testing.F) {
@@ -93,6 +99,28 @@ func FuzzAParsersMemoryIsInProportionToItsText(f *testing.F) {
 			func(text string) { path, body, _ := strings.Cut(text, " "); ask(http.MethodPost, path, body) },
 			[]string{`commit {"runs":[|{},|{}]}`, `commit {"runs":|[|1|]|}`, `tables {"name":"|t|"}`},
 		},
+		{readIcebergFilter, []string{
+			`|{"type":"not","child":|{"type":"is-null","term":"n"}|}|`, `{"type":"in","term":"d","values":[|1e999999,|1]}`,
+			`|{"type":"or","left":{"type":"starts-with","term":"s","value":"a"},"right":|true|}|`,
+		}},
+		{readIcebergCreation, []string{
+			`{"schema":{"type":"struct","fields":[|{"id":1,"name":"a","type":"long"},|{}]}}`,
+			`{"schema":|{"type":"struct","fields":[{"id":1,"name":"a","type":|"fixed[999999999]"|}]}|}`,
+		}},
+		{
+			func(text string) { readAvro(avroOf(text, nil)) },
+			[]string{`|{"type":"array","items":|"null"|}|`, `{"type":"record","name":"r","fields":[|{"name":"a","type":"r"},|{"name":"b","type":"null"}]}`},
+		},
+		{
+			func(text string) { _, _ = manifest.Read(strings.NewReader(text), "tamp", true) },
+			[]string{`{"table":"t","files":[|{},|{}]}`, "|{\"spec\":{\"name\":\"t\",\"format\":\"f\"}}\n|", `{"spec":|{"a":|1|}|}`, "\xff\xfe|\n\x00|"},
+		},
+		{
+			func(text string) {
+				_ = rowfile.Read(strings.NewReader(text), rowfile.Options{}, func(*rowfile.Row) error { return nil })
+			},
+			[]string{"key,value\n|a,1\n|", "key|,v|\n|a\n|", "key,|n|,m\n|a,1,2\n|", `{"key":"a","value":|[|1|]|}`, "|{\"key\":1e999999,\"value\":1}\n|"},
+		},
 	}
 	for i, parser := range parsers {
 		for _, seed := range parser.seeds {
@@ -100,13 +128,9 @@ func FuzzAParsersMemoryIsInProportionToItsText(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, parser uint8, text string) {
-		text = grown(text)
-		var before, after runtime.MemStats
-		runtime.ReadMemStats(&before)
-		parsers[int(parser)%len(parsers)].parse(text)
-		runtime.ReadMemStats(&after)
-		if took := after.TotalAlloc - before.TotalAlloc + max(after.StackInuse, before.StackInuse) - before.StackInuse; took > baseBytes+bytesPerByte*uint64(len(text)) {
-			t.Errorf("%.60q, of %d bytes, took %d MiB", text, len(text), took>>20)
+		text = Grown(text)
+		if err := CheckMemory(len(text), func() { parsers[int(parser)%len(parsers)].parse(text) }); err != nil {
+			t.Errorf("%.60q: %v", text, err)
 		}
 	})
 }

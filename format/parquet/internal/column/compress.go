@@ -35,6 +35,21 @@ func newZstdEncoders(level zstd.EncoderLevel) *sync.Pool {
 	}}
 }
 
+// mayHold is false if packed certainly has fewer bytes than a large size, for which no room need then be made.
+func mayHold(codec footer.CompressionCodec, packed []byte, size int) bool {
+	switch {
+	// Deflate, which does better than Snappy and LZ4, spends at least 2 bits on 258 bytes.
+	case size <= max(1<<20, 1032*len(packed)):
+		return true
+	case codec == footer.Zstd:
+		return size <= len(packed)/4*maxBlockBytes
+	case codec == footer.Brotli:
+		_, err := io.CopyN(io.Discard, brotli.NewReader(bytes.NewReader(packed)), int64(size))
+		return err == nil
+	}
+	return false
+}
+
 // decompress fills page, which has spare capacity, and fails unless packed holds exactly that much.
 func decompress(codec footer.CompressionCodec, page, packed []byte) error {
 	n, err := decode(codec, page, packed)

@@ -55,9 +55,21 @@ func (h *hybrid) takePacked(limit int) (packed []byte, n int) {
 	return packed, n
 }
 
+// holds reports whether n values are left, so that no room is made for a false count.
+func (h *hybrid) holds(n int) bool {
+	for rest := *h; n > 0 && rest.nextRun() == nil; rest.repeats = 0 {
+		_, count := rest.takePacked((n + 7) &^ 7)
+		n -= rest.repeats + count
+	}
+	return n <= 0
+}
+
 // decodeLevels sets *levels to n values of at most most.
 func decodeLevels(levels *[]byte, data []byte, n int, most byte) error {
 	h := hybrid{data: data, width: levelWidth(most)}
+	if n > 1<<20 && !h.holds(n) {
+		return errHybrid
+	}
 	// Packed levels are stored eight at a time, so the last store may reach past n.
 	out := Resize(levels, n+8)
 	*levels = out[:n]

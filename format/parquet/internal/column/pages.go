@@ -196,6 +196,9 @@ func (p *pageSource) readBody(buffer *[]byte) ([]byte, error) {
 	if !compressed {
 		return stored, nil
 	}
+	if !mayHold(p.codec, stored[levels:], int(h.UncompressedPageSize)-levels) {
+		return nil, fmt.Errorf("a page of %d bytes cannot hold the %d that its header says", len(stored), h.UncompressedPageSize)
+	}
 	page := padded(buffer, int(h.UncompressedPageSize))
 	copy(page, stored[:levels])
 	if len(page) == levels {
