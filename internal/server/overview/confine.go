@@ -25,6 +25,9 @@ func Confine(node *tampv1.NodeStatus, prefix string) {
 		if shard.Chain.GetHeldUp() != "" {
 			shard.Chain.HeldUp = withheld
 		}
+		if shard.Chain.GetLeftFor() != "" {
+			shard.Chain.LeftFor = withheld
+		}
 		for _, text := range []*string{&shard.Throttled, &shard.BackupFailure} {
 			if *text != "" {
 				*text = withheld
