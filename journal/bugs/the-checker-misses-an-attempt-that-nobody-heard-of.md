@@ -10,3 +10,6 @@ That fits a fifth attempt, granted after its 2 s of backoff to a worker that had
 **Fix.** The simulator tells the checker of each grant that a leader sends. If no client heard of a job's last one, and a fault explains that, its runs count as held for that lease. Histories of real processes lack this, and are judged as before.
 
 **Test.** `TestAnAttemptThatNobodyHeardOfExcusesAStartOnlyForItsLease`.
+
+**The same, of reassignments.** At 92938c6a, the first seed of `TestAnUnevenFleet` with killed workers broke promise 7. Half of a split job ran out, and its second attempt went at once to a worker that was then killed. After that lease it was split again, so the next job that anyone heard of was a first attempt, and showed no gap.
+Such a grant now counts as the reassignment, if the leader sent it within the bound. `TestALastAttemptThatNobodyHeardOfIsAReassignmentOnlyIfItWasOnTime` shows that a later one, or one that no fault explains, does not.

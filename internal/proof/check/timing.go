@@ -298,7 +298,8 @@ func (c *Checker) checkStart(promise int, room waitingRoom, l *lease, cause stam
 	}
 	// A worker that fails just as a job is granted hears of that late, or never. Its other jobs, and other workers', have no such excuse.
 	since := min(cause.sent+due-cause.received, due) - silence
-	swallowed := next == nil || next.attempt > l.attempt+1
+	unheard, endsUnheard := c.unheardEndOf(l)
+	swallowed := next == nil || next.attempt > l.attempt+1 || promise == 7 && next.job != l.job && endsUnheard && unheard.at <= bound
 	if swallowed && c.during(l, since, bound, Effect_EFFECT_CLIENT) || next != nil && c.clientFailed(next.client, since, bound) {
 		c.verified(kind + "s excused by their worker's fault")
 		return

@@ -38,3 +38,35 @@ func TestAnAttemptThatNobodyHeardOfExcusesAStartOnlyForItsLease(t *testing.T) {
 		}
 	}
 }
+
+func TestALastAttemptThatNobodyHeardOfIsAReassignmentOnlyIfItWasOnTime(t *testing.T) {
+	for _, test := range []struct {
+		granted, killed, late bool
+		after                 time.Duration
+	}{{true, true, false, 900 * time.Millisecond}, {true, true, true, 1100 * time.Millisecond}, {false, true, true, 0}, {true, false, true, 0}} {
+		c := New()
+		s := newScript(c.Add)
+		runs := []*tampv1.Run{s.ingest(), s.ingest(), s.ingest()}
+		s.client = "doomed"
+		heard := s.poll(runs...)
+		ranOut := s.now + leaseTime
+		s.client = ""
+		s.idleBeside(3 * leaseTime)
+		if unheard := proto.CloneOf(heard); test.granted {
+			s.counter++
+			unheard.Token.Counter = s.counter
+			c.NoteGrant(ranOut+test.after, s.id, unheard)
+		}
+		if test.killed {
+			now := s.now
+			s.now = ranOut + 700*time.Millisecond
+			s.fault(&Fault{Effect: Effect_EFFECT_CLIENT, Target: "doomed"})
+			s.now = now
+		}
+		s.merge(runs[:2]...)
+		report := c.Finish()
+		if slices.ContainsFunc(report.Violations, func(v Violation) bool { return v.Rule == "late reassignment" }) != test.late {
+			t.Errorf("%+v: %v", test, report.Err())
+		}
+	}
+}
