@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"github.com/cespare/xxhash/v2"
+	footer "github.com/parquet-go/parquet-go/format"
 
 	"github.com/quarrystone/tamp/format/internal/merging"
 	"github.com/quarrystone/tamp/format/parquet/internal/column"
@@ -102,7 +103,9 @@ func (j *job) findsUnusedCategory(p *pass) (_ bool, err error) {
 			if leaf.isCategorical() && slices.Contains(j.table.Dropped, topOf(leaf).Name) {
 				return true, nil
 			}
-			if !leaf.isCategorical() || leaf.hasOrderedCategories() {
+			// A file with no Arrow schema does not say which of its columns were categories.
+			isUntold := leaf.stored.Type == footer.ByteArray && leaf.part != nil && leaf.part.arrow == nil
+			if !isUntold && !leaf.isCategorical() || leaf.hasOrderedCategories() {
 				continue
 			}
 			j.task.Progress()

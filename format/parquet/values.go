@@ -31,9 +31,9 @@ func (p *pass) checkValues(in *input) error {
 func (n *node) isText() bool { return n.kind.Logical == "STRING" || n.kind.Logical == "JSON" }
 
 // checkMixedText follows a merge. If that has put text which is not UTF-8 beside a sound file's rows, it blames a file of the
-// rarer kind, so that the others can merge.
+// rarer kind, so that the others can merge. A deletion goes on, since its rows would otherwise stay for good.
 func (j *job) checkMixedText(merged *pass) error {
-	if !slices.ContainsFunc(merged.columns, func(c *passColumn) bool { return c.leaf.isText() && !c.plan.IsUTF8 }) {
+	if merged.deletes || !slices.ContainsFunc(merged.columns, func(c *passColumn) bool { return c.leaf.isText() && !c.plan.IsUTF8 }) {
 		return nil
 	}
 	p := &pass{ctx: j.ctx, progress: j.task.Progress, maxItems: merged.maxItems}

@@ -1,8 +1,11 @@
 package parquet_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
+
+	"github.com/quarrystone/tamp/internal/proof/known"
 )
 
 func TestStoredTextThatIsNotUTF8IsNotMergedWithSoundRows(t *testing.T) {
@@ -27,9 +30,25 @@ func TestStoredTextThatIsNotUTF8IsNotMergedWithSoundRows(t *testing.T) {
 		if tb.scanStrictly(t) == nil {
 			t.Error("a check of the contents found nothing")
 		}
-		tb.deleteRows(t, "host != 'sound'", "", "")
+		tb.deleteRows(t, "host = 'sound'", "", "")
 		if _, err := tb.tryMerge(tb.runs); err != nil {
-			t.Errorf("a deletion of that text gives %v", err)
+			t.Errorf("a deletion beside that text gives %v", err)
 		}
 	}
+}
+
+func TestKnownBugADeletionMergesTextThatIsNotUTF8WithSoundRows(t *testing.T) {
+	tb := gaugeTable(true)
+	tb.rewrite = nil
+	tb.mustIngest(t, fileOf(t, gauge{Host: "gone"}, gauge{Host: "sound"}), fileOf(t, gauge{Host: "caf\xe9"}))
+	tb.deleteRows(t, "host = 'gone'", "", "")
+	result, err := tb.tryMerge(tb.runs)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var wrong error
+	if len(result.Files) == 1 && result.Files[0].Rows == 2 {
+		wrong = errors.New("the sound row is now in a file that DuckDB and polars refuse")
+	}
+	known.Bug(t, wrong)
 }

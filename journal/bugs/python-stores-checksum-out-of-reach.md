@@ -19,5 +19,6 @@ The first of these has a stand-in for s3fs.
 **A third try.** The package now computes XXH64 of a whole object itself, in Python (`test_a_file_is_checked_against_the_stores_xxh64`).
 
 It does so for parts too (`test_a_file_is_checked_against_the_xxh64_of_its_parts`). For XXH3 it uses the package `xxhash`, and its refusal says to install that. A compiled dependency for everybody is too much for a manifest's file that a merge mends.
+CI lacks that package. With it, both lengths of XXH3 were run once against a stand-in for the store, whole and in parts: sound files were read, and damaged ones refused.
 
 **Still open.** A sound file is refused if a filesystem of any other kind comes with no keys in the environment. Nothing can then tell it from a damaged one.

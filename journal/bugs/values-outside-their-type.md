@@ -12,4 +12,5 @@
 
 **Stored files.** One that was imported, or stored earlier, was still merged with sound ones. A first try decoded every file with no seal twice, missed sealed ones, and stopped cells in which all files are alike.
 Now a merge checks the text as it writes it, once for each page or entry of a dictionary. Only if that fails does it read its inputs again, and it sets one aside only if some are sound (`TestStoredTextThatIsNotUTF8IsNotMergedWithSoundRows`).
-Rows that a deletion takes are not written, so they can still be deleted.
+
+**Still open.** A model then found that a deletion in such a newest-wins cell never ended, since it must merge all the runs. It now goes on, and mixes them (`TestKnownBugADeletionMergesTextThatIsNotUTF8WithSoundRows`).

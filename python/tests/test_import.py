@@ -20,10 +20,10 @@ def create(command: Command, table: str) -> None:
     assert "ready" in command("table", "create", table, "--format=parquet", '--format-options={"sort_by":["k"]}')
 
 
-def upload(client: tamp.Client, table: str, files: dict[str, pa.Table]) -> None:
+def upload(client: tamp.Client, table: str, files: dict[str, pa.Table], **options: Any) -> None:
     with client.snapshot(table) as snapshot:
         for name, rows in files.items():
-            pq.write_table(rows, f"tamp/lake/{table}/{name}", filesystem=snapshot.filesystem)
+            pq.write_table(rows, f"tamp/lake/{table}/{name}", filesystem=snapshot.filesystem, **options)
 
 
 def test_a_folder_is_imported_with_all_its_columns(client: tamp.Client, command: Command, table: str) -> None:
@@ -240,6 +240,19 @@ def test_a_deleted_value_leaves_the_categories_of_a_restored_import(
     client.delete_rows("swept", tamp.column("k") == 2).wait(120)
     stored = stored_bytes(client, "swept")
     assert (b"ann@" in stored, b"mia@" in stored) == (True, False)
+
+
+def test_a_deleted_value_leaves_a_dictionary_that_no_arrow_schema_tells_of(
+    client: tamp.Client, command: Command, table: str
+) -> None:
+    rows = pa.table({"k": [1], "user": pa.DictionaryArray.from_arrays([0], ["ann@", "mia@"])})
+    create(command, table)
+    upload(client, table, {"0.parquet": rows}, store_schema=False, compression="none")
+    assert "Imported 1 file" in command("import", "--prefix", f"lake/{table}", "--table", table)
+    command("resume", table)
+    client.delete_rows(table, tamp.column("user") == "mia@").wait(120)
+    with client.snapshot(table) as snapshot, snapshot.filesystem.open_input_file(snapshot.files[0].path) as file:
+        assert b"mia@" not in file.read()
 
 
 def test_a_deletion_says_that_ordered_categories_stay_until_they_are_dropped(client: tamp.Client, table: str) -> None:

@@ -67,9 +67,9 @@ CHANGED: dict[str, Callable[[], Any]] = {
 
 @pytest.mark.parametrize("name", CHANGED)
 def test_values_that_would_change_are_refused(client: tamp.Client, name: str) -> None:
-    client.create_table("changed", KEYS, sort_by=["k"])
+    client.create_table(f"changed_{name}", KEYS, sort_by=["k"])
     with pytest.raises(tamp.BadDataError, match="column .v"):
-        client.append("changed", CHANGED[name]())
+        client.append(f"changed_{name}", CHANGED[name]())
 
 
 def test_a_put_refuses_values_that_their_type_does_not_allow(

@@ -1,9 +1,11 @@
 package catalog
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -27,4 +29,15 @@ func TestASweepTrustsNoEarlierWorker(t *testing.T) {
 	if needed := table.RewriteCapability(wire.RewriteKind_REWRITE_KIND_DELETE); needed != sweeping {
 		t.Errorf("its jobs need %q", needed)
 	}
+}
+
+func TestKnownBugNoSweepReadsCategoriesThatAWriterLeftInAColumnOfPlainText(t *testing.T) {
+	t.Parallel()
+	table := newBackedUp().Table("t")
+	table.setSpec(&tampv1.TableSpec{Format: parquetFormat, FormatOptions: `{"columns":{"u":"BYTE_ARRAY/STRING"}}`, Schema: `{"fields":[1]}`})
+	var wrong error
+	if written := (runstore.Maker{Origin: Origin{Counter: 1}}); !table.mayHaveOthersValues(&File{Optional: runstore.Optional{Maker: written}}) {
+		wrong = errors.New("a file of the third release's writer passes for one that was converted")
+	}
+	known.Bug(t, wrong)
 }
