@@ -59,15 +59,19 @@ The two tables above have equal windows, but need not have equal catalogs: a Par
 | A declared length. Months end on their firsts. | As it says |
 | The window before has rows on both sides of the start, in every column of times that it could go by | Refused, whatever its length |
 | All its rows are earlier, in every such column | Answered, with a doubt |
-| Every partition's windows within eight days are one unit of the calendar | Refused |
+| The listed partitions' nearby windows are one unit of the calendar | Refused |
 | None | Answered, with a doubt |
 
 That settles a first day, six hours, other zones, hours that are all midnights and days that are a week apart, as `TestRowsTimesTellTablesWithTheSameWindowsApart` shows for both tables of each pair.
 Earlier rows still leave a doubt, since the windows may go by a column of integers.
+
+A model broke the first version in three ways. A column that only repeats the window's start passed for the rows' times. Other partitions' windows lifted a refusal, which was meant to help sparse hours and was undone. And thirty fixed days passed for February.
+It also showed that one tenant's days cleared a start inside another's, of another zone. So each partition's last window is now judged too: refused if it keeps to a declared length, and doubted if its times span the start.
+A refusal on those times alone would stop any sparse table whose only column of times says when rows were loaded. The cost is a pass over a day of runs, for each first listing of a range in a Parquet table with no tie.
 
 Files with no bounds of times, as in any other format, give the catalog nothing more, and the proof above stands. Two other designs were weighed for them.
 
 - **Never refuse on a guess.** No sound range would fail. But the manual promises to refuse 10:30 in a table of hours, and earlier clients show no doubt, so they would lose rows in silence.
 - **Add the doubted window.** No row would be left out, but a sound range would get rows that it did not ask for.
 
-So a right answer was kept before a needless refusal, which now names its remedy. The simulator's tables have no bounds, and seed 203000190 gave one only two midnights. Its model now expects that refusal, if a checked scan of the whole table shows nothing but midnights.
+So a right answer was kept before a needless refusal, which now names its remedy. The simulator's tables have no bounds, and seed 203000190 gave one only two midnights. Its model now expects that refusal, if a checked scan of those partitions shows nothing but midnights.

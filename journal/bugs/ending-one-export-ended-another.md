@@ -15,5 +15,6 @@ Only the command counted them, and the catalog took one flag for all. So it did 
 
 Now a flag allows for one use, and the catalog refuses if there are more. The others are ended first, by name, which needed no new field. The door gives a time to an export that has none, and counts clones itself before level 4.
 The cost is that a retry of such an export counts as a second one.
+A model then found two holes. A late `KeepBackup` that ends `exported` took a later export, so it must now name any that has a time. And two bare exports in one millisecond shared a mark, so each door now gives distinct times.
 
 **Tests.** `TestARequestThatNamesNoUseOfABackupEndsAtMostOne`, `TestTwoExportsThatGiveNoTimeDoNotEndTogether`.

@@ -104,12 +104,8 @@ func (c *Catalog) takeBackupStep(step *wire.BackupStep) *wire.Outcome {
 			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, LaterRestore)
 		}
 		named := slices.DeleteFunc(slices.Clone(b.Holds), func(h *wire.BackupHold) bool { return step.Id != 0 && !names(step, h) })
-		exports := 0
-		for _, h := range named {
-			exports += len(ExportsOf(h.Uses))
-		}
-		if step.Uses.GetExported() && exports > 1 && c.Level() >= wire.Level4 {
-			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, `this would end %d exports: give one backup's id, and in place of "exported" the "exports" that nothing reads`, exports)
+		if step.Uses.GetExported() && c.Level() >= wire.Level4 && mayEndOtherExports(named, step.Uses) {
+			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, `this could end another's export, or a later one: in place of "exported", give the "exports" that nothing reads`)
 		}
 		for _, h := range named {
 			h.Uses = withoutUses(h.Uses, step.Uses)

@@ -44,15 +44,43 @@ func (c *Catalog) findCopy(id TableID) (index int, found bool) {
 // noteCopy follows a table's creation. An early release's restore shows only by its producer, so it also precedes a deletion and the drop.
 func (c *Catalog) noteCopy(t *Table) {
 	if i, listed := c.findCopy(t.table); !listed && c.Level() >= wire.Level4 && t.source() != 0 {
-		copies.set(c, &wire.Copies{All: slices.Insert(slices.Clone(copies.get(c).GetAll()), i, t.asListedCopy())})
+		c.setCopies(slices.Insert(slices.Clone(copies.get(c).GetAll()), i, t.asListedCopy()))
 	}
+}
+
+func (c *Catalog) setCopies(all []*wire.Copy) {
+	copies.set(c, &wire.Copies{All: all})
+}
+
+// noteRevived lists a table that a rewind has put after later ones of its name, since the ids no longer give their order.
+func (c *Catalog) noteRevived(t *Table) {
+	if last := c.droppedIDs.last(t.spec.GetName()); last > t.table && c.Level() >= wire.Level4 {
+		i, listed := c.findCopy(t.table)
+		revived := t.asListedCopy()
+		revived.Shown.Follows, revived.Shown.Early = uint64(last), c.lineOf(t).Early
+		c.setCopies(slices.Replace(slices.Clone(copies.get(c).GetAll()), i, i+int(flagBits(listed)), revived))
+	}
+}
+
+// lineOf returns a table's place among others, without its deletions.
+func (c *Catalog) lineOf(t *Table) *tampv1.TableCopy {
+	if i, listed := c.findCopy(t.table); listed {
+		return copies.get(c).All[i].Shown
+	}
+	return t.asListedCopy().Shown
+}
+
+// follows reports whether a table had its name after another of that name.
+func follows(table *tampv1.TableCopy, other TableID) bool {
+	return table.Id != uint64(other) && max(table.Id, table.Follows) >= uint64(other)
 }
 
 func (t *tableState) asListedCopy() *wire.Copy {
 	return &wire.Copy{Shown: &tampv1.TableCopy{Id: uint64(t.table), Table: t.spec.GetName(), Source: uint64(t.source())}}
 }
 
-// noteEarlierCopies follows a change of the level. The list is empty until level 4, and then begins with the copies that there are.
+// noteEarlierCopies follows a change of the level. The list is empty until level 4, and then begins with the copies that there are,
+// and the dropped tables, which may have been some.
 func (c *Catalog) noteEarlierCopies(oldLevel uint32) {
 	if oldLevel >= wire.Level4 || c.Level() < wire.Level4 {
 		return
@@ -67,8 +95,16 @@ func (c *Catalog) noteEarlierCopies(oldLevel uint32) {
 			all = append(all, t.asListedCopy())
 		}
 	}
-	if len(all) > 0 {
-		copies.set(c, &wire.Copies{All: all})
+	for name, ids := range c.droppedIDs {
+		for _, id := range ids {
+			all = append(all, &wire.Copy{Shown: &tampv1.TableCopy{Id: uint64(id), Table: name}})
+		}
+	}
+	for _, listed := range all {
+		listed.Shown.Early = true
+	}
+	if slices.SortStableFunc(all, func(a, b *wire.Copy) int { return cmp.Compare(a.Shown.Id, b.Shown.Id) }); len(all) > 0 {
+		c.setCopies(slices.CompactFunc(all, func(a, b *wire.Copy) bool { return a.Shown.Id == b.Shown.Id }))
 	}
 }
 
@@ -79,9 +115,9 @@ func (c *Catalog) noteForgottenCopy(t *Table) {
 	if c.Level() < wire.Level4 || !listed && (t.deletions.GetLast() == 0 || len(namesakes) == 0 || namesakes[0] == t.table) {
 		return
 	}
-	shown := t.asCopyOf(c.sourceOf(t.table))
+	shown := t.withDeletions(c.lineOf(t))
 	all := slices.Replace(slices.Clone(copies.get(c).GetAll()), i, i+int(flagBits(listed)), &wire.Copy{Shown: shown, LastHold: c.backups.GetLast()})
-	copies.set(c, &wire.Copies{All: slices.DeleteFunc(all, c.isPastCopy)})
+	c.setCopies(slices.DeleteFunc(all, c.isPastCopy))
 }
 
 // isPastCopy reports whether a table is forgotten, and so is every backup from before that.
@@ -107,11 +143,12 @@ func (t *tableState) shownDeletions() (all []*tampv1.Deletion) {
 	return all
 }
 
-func (t *tableState) asCopyOf(source TableID) *tampv1.TableCopy {
+func (t *tableState) withDeletions(line *tampv1.TableCopy) *tampv1.TableCopy {
 	latest := t.shownDeletions()
 	latest = slices.Clone(latest[max(0, len(latest)-maxCopysDeletions):])
 	return &tampv1.TableCopy{
-		Id: uint64(t.table), Table: t.spec.GetName(), Source: uint64(source), Deletions: latest, Unlisted: t.deletions.GetLast() - uint64(len(latest)),
+		Id: uint64(t.table), Table: t.spec.GetName(), Source: line.Source, Follows: line.Follows, Early: line.Early,
+		Deletions: latest, Unlisted: t.deletions.GetLast() - uint64(len(latest)),
 	}
 }
 
@@ -120,7 +157,7 @@ func (c *Catalog) Copies() (all []*tampv1.TableCopy) {
 	for _, listed := range copies.get(c).GetAll() {
 		shown := listed.Shown
 		if t := c.peek(TableID(shown.Id)); t != nil {
-			shown = t.asCopyOf(TableID(shown.Source))
+			shown = t.withDeletions(shown)
 		}
 		if !c.isPastCopy(listed) {
 			all = append(all, shown)
@@ -134,9 +171,9 @@ func AddCopies(list *tampv1.DeletionList, name string, id TableID, copies []*tam
 	bySource, named := map[uint64][]*tampv1.TableCopy{}, map[uint64]bool{}
 	var line []*tampv1.TableCopy
 	for _, made := range copies {
-		if made.Source == uint64(id) || made.Table == name && made.Id > uint64(id) {
+		if made.Source == uint64(id) || made.Table == name && follows(made, id) {
 			line = append(line, made)
-		} else {
+		} else if made.Id != uint64(id) {
 			bySource[made.Source] = append(bySource[made.Source], made)
 		}
 	}
@@ -155,7 +192,10 @@ func AddCopies(list *tampv1.DeletionList, name string, id TableID, copies []*tam
 
 // Remains says where a table came from, and if it was dropped, what keeps its files in the store.
 func (c *Catalog) Remains(id TableID, nowMs int64) *tampv1.TableCopy {
-	remains := &tampv1.TableCopy{Id: uint64(id), Source: uint64(c.sourceOf(id))}
+	remains := &tampv1.TableCopy{Id: uint64(id), Source: uint64(c.sourceOf(id)), Dropped: c.peek(id) == nil || c.peek(id).dropped}
+	if i, listed := c.findCopy(id); listed {
+		remains.Early = copies.get(c).All[i].Shown.Early
+	}
 	if t := c.peek(id); t != nil && t.dropped && t.forgetMs == 0 {
 		drop := &wire.SavedDeletion{Shown: &tampv1.Deletion{}}
 		if c.noteKeepers(t, drop); !t.Tidying() {

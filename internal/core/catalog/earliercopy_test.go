@@ -29,3 +29,17 @@ func TestARestoreHearsOfADeletionMadeInACopyAtLevel3(t *testing.T) {
 		}
 	}
 }
+
+func TestALineOfSourcesShowsWhereLevel3MayHaveCutIt(t *testing.T) {
+	t.Parallel()
+	c := newBackedUp()
+	c.cluster.Level = wire.BaseLevel
+	early := c.byName["t"]
+	c.act(t, "remake")
+	raiseToLevel4(c.Catalog)
+	late := c.byName["t"]
+	c.act(t, "remake")
+	if before, after := c.Remains(early, 0), c.Remains(late, 0); !before.Early || !before.Dropped || after.Early {
+		t.Errorf("a table that was dropped before the rise is %v, and one after it %v", before, after)
+	}
+}

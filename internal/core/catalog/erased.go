@@ -26,7 +26,7 @@ func (c *Catalog) Deletions(t *Table, nowMs int64) (all []*tampv1.Deletion) {
 	}
 	// A backup gives the rows of whichever table had the name then.
 	for _, id := range c.droppedIDs[t.spec.GetName()] {
-		if id < t.table && len(all) > 0 {
+		if len(all) > 0 && follows(c.lineOf(t), id) {
 			AlsoKeptBy(all, c.Remains(id, nowMs))
 		}
 	}

@@ -21,3 +21,12 @@ func (c *Catalog) withExports(had, more *tampv1.BackupUses) *tampv1.BackupUses {
 	}
 	return uses
 }
+
+// mayEndOtherExports reports whether some backups have exports beyond those that are named. It allows for one from before they had names.
+func mayEndOtherExports(holds []*wire.BackupHold, named *tampv1.BackupUses) bool {
+	var others []int64
+	for _, h := range holds {
+		others = append(others, without(ExportsOf(h.Uses), named.GetExports())...)
+	}
+	return len(others) > 1 || len(others) == 1 && others[0] != 0
+}

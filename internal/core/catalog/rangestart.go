@@ -48,9 +48,7 @@ func (t *tableState) cellsAroundStart(filter *tampv1.ListFilesRequest) *tampv1.C
 	case !t.mayStartInside(filter):
 		return cellsOf(filter)
 	case t.windowSeconds() == 0:
-		cells := cellsFrom(filter, undeclaredLookBack)
-		cells.Partition, cells.MaxWindow = nil, nil
-		return cells
+		return cellsFrom(filter, undeclaredLookBack)
 	}
 	return t.cellsNearStart(filter)
 }
@@ -84,6 +82,16 @@ func (im *Image) JudgeRangeStart(filter *tampv1.ListFilesRequest) (doubt string,
 	if !im.mayStartInside(filter) {
 		return "", nil
 	}
+	doubt, err := im.judgeLastWindow(filter)
+	if err != nil {
+		return "", err
+	}
+	ofOne, err := im.judgeEachPartition(filter)
+	return cmp.Or(doubt, ofOne), err
+}
+
+// judgeLastWindow takes all the listed partitions to have the same windows.
+func (im *Image) judgeLastWindow(filter *tampv1.ListFilesRequest) (doubt string, _ error) {
 	start, d := filter.GetMinWindow(), im.doubtOf(filter)
 	before, length := im.windowBefore(start, im.cellsNearStart(filter))
 	seemsInside := length != 0 && before > start-length
@@ -96,7 +104,7 @@ func (im *Image) JudgeRangeStart(filter *tampv1.ListFilesRequest) (doubt string,
 	}
 	if im.windowSeconds() != 0 {
 		switch {
-		case im.cached.windowSeconds == 0 && calendarEndsEarly(before, im.windowSeconds(), start):
+		case im.cached.windowSeconds == 0 && im.calendarEndsEarly(filter, before):
 			if start-before > weekSeconds { // Months are known, and the days on which clocks change are not.
 				return "", nil
 			}
@@ -107,7 +115,7 @@ func (im *Image) JudgeRangeStart(filter *tampv1.ListFilesRequest) (doubt string,
 	}
 	const advice = `give the length with "tamp table retain --window-length"`
 	switch rows := im.rowTimesOf(filter.Partition, before, start); {
-	case seemsInside && !rows.allEarlier() && (rows.span() || im.allPartitionsFit(before, length)):
+	case seemsInside && !rows.allEarlier():
 		return "", fmt.Errorf("%w. If windows are shorter than that, %s", startsInside(start, before, length), advice)
 	case rows.span():
 		return "", fmt.Errorf("the min window, %d, is inside the window from %d, whose rows of later times would be left out: start there, and filter the rows by their time. "+
@@ -116,34 +124,33 @@ func (im *Image) JudgeRangeStart(filter *tampv1.ListFilesRequest) (doubt string,
 	return fmt.Sprintf("table %q does not say how long its windows are, so the range may start inside window %d, whose rows are left out. Start there, or %s", im.spec.GetName(), before, advice), nil
 }
 
-// calendarEndsEarly reports whether a window of at most some length ends at a time because months differ, or the clocks went forward.
-func calendarEndsEarly(window, length, end int64) bool {
+// calendarEndsEarly reports whether a window may end at a range's start, short of the declared length, because months differ or the clocks went forward.
+func (im *Image) calendarEndsEarly(filter *tampv1.ListFilesRequest, window int64) bool {
+	length, end := im.windowSeconds(), filter.GetMinWindow()
 	if end-window >= length || longestBeside(end-window) < length {
 		return false
-	}
-	if length < 28*daySeconds {
-		return window%daySeconds != 0
 	}
 	// The zone is that in which the window starts a month.
 	near := time.Unix(window+daySeconds, 0).UTC()
 	offset := time.Date(near.Year(), near.Month(), 1, 0, 0, 0, 0, time.UTC).Unix() - window
-	return slices.ContainsFunc([]int64{0, -hourSeconds, hourSeconds}, func(change int64) bool {
-		local := end + offset + change
-		return (change == 0 || offset != 0) && -daySeconds < offset && offset < daySeconds && local%daySeconds == 0 && startsMonth(local)
+	fits := func(other int64) bool {
+		if length < 28*daySeconds {
+			return window%daySeconds != 0 && other != window+length
+		}
+		return slices.ContainsFunc([]int64{0, -hourSeconds, hourSeconds}, func(change int64) bool {
+			local := other + offset + change
+			return (change == 0 || offset != 0) && -daySeconds < offset && offset < daySeconds && local%daySeconds == 0 && startsMonth(local)
+		})
+	}
+	all := fits(end)
+	im.runsIn(im.cellsNearStart(filter), func(run *Run) bool {
+		all = all && fits(run.Window)
+		return all
 	})
+	return all
 }
 
 func startsMonth(midnight int64) bool { return time.Unix(midnight, 0).UTC().Day() == 1 }
-
-// allPartitionsFit reports whether nothing nearby in the table, in a range or outside it, shows that a window is shorter than it seems.
-func (im *Image) allPartitionsFit(window, length int64) bool {
-	fit, reach := true, length+nearbyWindows*daySeconds
-	im.runsIn(&tampv1.Cells{MinWindow: new(window - nearbyWindows*daySeconds), MaxWindow: new(window + reach)}, func(run *Run) bool {
-		fit = (run.Window-window)%length == 0 || length > weekSeconds && run.Window%daySeconds == 0 && startsMonth(run.Window)
-		return fit
-	})
-	return fit
-}
 
 func startsInside(start, before, length int64) error {
 	return fmt.Errorf("the min window, %d, is inside the window from %d to %d, whose rows would be left out: start at one of those two, and filter the rows by their time",

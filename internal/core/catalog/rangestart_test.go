@@ -46,6 +46,8 @@ func TestARangeThatStartsInsideAWindowIsRefused(t *testing.T) {
 		"months that are declared":       {retention: "window_seconds: 2678400", windows: []int64{-68 * day, -38 * day, -7 * day}, start: 7 * day, inside: -7 * day},
 		"the first of March":             {retention: "window_seconds: 2678400", windows: []int64{-7 * day, 24 * day}, start: 52 * day, inside: accepted},
 		"that of another zone":           {retention: "window_seconds: 2678400", windows: []int64{-7*day - hour, 24*day - hour}, start: 52*day - hour, inside: accepted},
+		"thirty days from 1 February":    {retention: "window_seconds: 2592000", windows: []int64{-6 * day, 24 * day}, start: 52 * day, inside: 24 * day},
+		"the last hour of a whole day":   {retention: "window_seconds: 86400", windows: []int64{5 * hour, 29 * hour}, start: 28 * hour, inside: 5 * hour},
 		"the 29th of January":            {retention: "window_seconds: 2678400", windows: []int64{-7 * day, 24 * day}, start: 21 * day, inside: -7 * day},
 		"the day after a short one":      {retention: "window_seconds: 86400", windows: []int64{-19 * hour, 5 * hour}, start: 28 * hour, inside: 5 * hour, doubted: true},
 		"days around a change of clocks": {retention: "window_seconds: 86400", windows: []int64{-43 * hour, -20 * hour, 4 * hour}, start: 12 * hour, inside: 4 * hour, doubted: true},
@@ -102,13 +104,17 @@ func TestTheStartsOfJoinedWindowsShowNoLength(t *testing.T) {
 	}
 }
 
-func TestAnotherPartitionShowsThatMidnightsAreHours(t *testing.T) {
+func TestAnotherPartitionsWindowsExcuseNoStart(t *testing.T) {
 	const midnight = 1_799_366_400
 	c := withWindows(t, midnight, []int64{-daySeconds, 0})
-	applyLines(t, c, fmt.Sprintf(`commit {#4@0 runs {partition: "other" window: %d file(4, a, 1, a, z)}}`, midnight+20*hourSeconds))
-	filter := &tampv1.ListFilesRequest{Partition: new(""), MinWindow: new(int64(midnight + hourSeconds)), MaxWindow: new(int64(midnight + 2*hourSeconds))}
-	if doubt, err := c.Table("t").ImageFor(filter).JudgeListing(filter); err != nil || doubt == "" {
-		t.Errorf("got %q and %v", doubt, err)
+	applyLines(t, c, fmt.Sprintf(`commit {#4@0 runs {partition: "other" window: %d file(4, a, 1, a, z)}}`, midnight+5*hourSeconds))
+	filter := &tampv1.ListFilesRequest{Partition: new(""), MinWindow: new(int64(midnight + 5*hourSeconds))}
+	if _, err := c.Table("t").ImageFor(filter).JudgeListing(filter); err == nil {
+		t.Error("a listing of one partition may start inside its day")
+	}
+	applyLines(t, c, `alter_table {table: "t" id: 64 retention {window_seconds: 86400}}`)
+	if _, err := judgeStart(c, filter.GetMinWindow()); err == nil {
+		t.Error("a listing of all may start inside a declared day")
 	}
 }
 

@@ -27,3 +27,16 @@ func TestADeletionIsErasedOnlyOnceItsReleasedFilesAreGone(t *testing.T) {
 		t.Errorf("in the end it is %v", c.lastDeletion())
 	}
 }
+
+func TestAnUndoDoesNotDiscardAnOpenDeletion(t *testing.T) {
+	t.Parallel()
+	c := New(0, 1, nil)
+	const undo = `import {table: "t" id: 64 undo: true}`
+	if applyLines(t, c, `create_table {spec {name: "t" format: "f"}}`, `import {table: "t" id: 64 runs {old(a)}}`,
+		`delete_rows {table: 64 deletion {request: 1} filter {keys {}}}`, undo).GetRefusal() == nil {
+		t.Fatal("the undo took the deletion with it")
+	}
+	if refusal := applyLines(t, c, `cancel_deletion {table: "t" request: 1}`, undo).GetRefusal(); refusal != nil {
+		t.Error(refusal)
+	}
+}

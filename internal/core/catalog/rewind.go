@@ -117,6 +117,7 @@ func (c *Catalog) revive(old *Table, forgotImports bool) {
 	// Readers may have cached something by either.
 	t.version, t.revision = max(now.version, old.version)+1, max(now.revision, old.revision)+1
 	c.reviveKeepers(t, now.deletions.GetEnded(), len(successors) > 0)
+	c.noteRevived(t)
 }
 
 // changedSuccessors returns, by path, the packed successors that files had in the past, where the present has others.

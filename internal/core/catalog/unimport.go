@@ -45,6 +45,8 @@ func (c *Catalog) judgeUndo(req *tampv1.ImportRequest) *wire.Outcome {
 		use = "it has been written to"
 	case t.size.runs != t.importedRuns || t.garbage.Last() > 0 || t.kept.files > 0 || t.Tidying():
 		use = "some of its files have been merged or removed"
+	case len(t.deletions.GetOpen()) > 0 && (req.GetDryRun() || c.Level() >= wire.Level4):
+		use = `a deletion is open, and its rows would stay in the objects; if that is meant, first cancel it with "tamp table deletions --cancel"`
 	case t.overtook(req):
 		use = "another import has added to it meanwhile"
 	case t.pins.Len() > 0:

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"strings"
 	"testing"
-	"time"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -35,7 +34,6 @@ func TestTwoExportsThatGiveNoTimeDoNotEndTogether(t *testing.T) {
 	id := r.tamp("backup", "create")
 	for range 2 {
 		must(t, r.Client.KeepBackup(r.ctx, &tampv1.KeepBackupRequest{Id: id, Uses: &tampv1.BackupUses{Exported: true}}))
-		time.Sleep(time.Millisecond) // An export is named by its millisecond.
 	}
 	r.wantError(r.Client.DeleteBackup(r.ctx, &tampv1.DeleteBackupRequest{Id: id, Exported: true}), "has 2 exports")
 	var listed struct{ Exports []string }

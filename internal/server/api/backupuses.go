@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -33,7 +34,7 @@ func (s *Service) KeepBackup(ctx context.Context, req *tampv1.KeepBackupRequest)
 		return nil, err
 	}
 	if req.Uses.Exported && len(req.Uses.Exports) == 0 && s.storesLevel4() {
-		req.Uses.Exports = backup.Export(time.Now()).Exports // Or it would share its mark with others.
+		req.Uses.Exports = []int64{s.nameExport()}
 	}
 	hold, err := backup.Lend(ctx, chores.Machine{}, s, id, req.GetUses())
 	if errors.Is(err, backup.ErrNotHeld) {
@@ -63,6 +64,19 @@ func (s *Service) refuseHandedOver(ctx context.Context, req *tampv1.KeepBackupRe
 	}
 	return conflict(`table %q was exported, so an importer may delete its files. If none has it, end that with "tamp resume --deleting --exported". `+
 		`To do without that table, use a newer tamp, or give "minds_exports"`, exported.GetSpec().GetName())
+}
+
+// lastExport is the last tenth of a second that nameExport has used.
+var lastExport atomic.Int64
+
+// nameExport returns about the present time, in Unix ms. Its last two digits are the member's, so that no two exports share one.
+func (s *Service) nameExport() int64 {
+	for {
+		last := lastExport.Load()
+		if next := max(last+1, time.Now().UnixMilli()/100); lastExport.CompareAndSwap(last, next) {
+			return next*100 + int64(s.node.ID()%100)
+		}
+	}
 }
 
 // refuseShared does for clones what the catalog does from level 4.

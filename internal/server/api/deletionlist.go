@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/server/access"
@@ -24,6 +25,7 @@ func (s *Service) ListDeletions(ctx context.Context, req *tampv1.ListDeletionsRe
 	}
 	own := list.Copies[0]
 	list.Copies = nil
+	early, mayHaveGap := own.Early, false
 	// Ids can recur after a loss of history, and so form a circle.
 	for source, seen := own.Source, []uint64{0, own.Id}; len(list.Deletions) > 0 && !slices.Contains(seen, source); {
 		answer, err := s.askAboutCopies(ctx, &tampv1.ListDeletionsRequest{Table: req.Table, RemainsOf: source})
@@ -33,8 +35,12 @@ func (s *Service) ListDeletions(ctx context.Context, req *tampv1.ListDeletionsRe
 		}
 		for _, remains := range answer.GetCopies() {
 			catalog.AlsoKeptBy(list.Deletions, remains)
-			source = remains.Source
+			source, early = remains.Source, early || remains.Early
+			mayHaveGap = early && remains.Dropped
 		}
+	}
+	if mayHaveGap {
+		s.awaitEarlierBackups(ctx, list.Deletions)
 	}
 	if own.Table == "" {
 		return list, nil
@@ -42,6 +48,24 @@ func (s *Service) ListDeletions(ctx context.Context, req *tampv1.ListDeletionsRe
 	answer, err := s.askAboutCopies(ctx, &tampv1.ListDeletionsRequest{Table: req.Table, Copies: true})
 	catalog.AddCopies(list, req.Table, catalog.TableID(own.Id), answer.GetCopies())
 	return list, err
+}
+
+// awaitEarlierBackups is for a table whose line of sources breaks off. Any backup from before a deletion's end may have one of those.
+func (s *Service) awaitEarlierBackups(ctx context.Context, deletions []*tampv1.Deletion) {
+	isErased := func(d *tampv1.Deletion) bool { return d.State == tampv1.DeletionState_DELETION_STATE_ERASED }
+	if !slices.ContainsFunc(deletions, isErased) {
+		return
+	}
+	held, err := s.ListHeldBackups(ctx, &tampv1.ListHeldBackupsRequest{})
+	for i, d := range deletions {
+		isEarlier := func(b *tampv1.Backup) bool {
+			id, _ := backup.ParseID(b.Id) // The zero one is earlier.
+			return int64(id.Number) <= d.DoneUnixMs
+		}
+		if isErased(d) && (err != nil || slices.ContainsFunc(held.GetBackups(), isEarlier)) {
+			catalog.AlsoKeptBy(deletions[i:i+1], &tampv1.TableCopy{KeptBy: "perhaps any earlier backup, since this table comes from one that was dropped, whose own source is not known"})
+		}
+	}
 }
 
 // ownDeletions asks the table's shard. Once every member can answer about copies, its one copy is the table itself, with a name only if it was dropped.

@@ -60,6 +60,19 @@ func TestRowsTimesTellTablesWithTheSameWindowsApart(t *testing.T) {
 	}
 }
 
+func TestRowsTimesAreAskedWhateverTheOtherWindowsAre(t *testing.T) {
+	n := oneNode(t)
+	list := func(table *tampv1.Table, start int64) ([]*tampv1.Listing, error) {
+		return drain(must(n.ListFiles(t.Context(), &tampv1.ListFilesRequest{Table: table.Spec.Name, MinWindow: new(someMidnight + start)}))(t))
+	}
+	if must(list(tableOfWindows(t, n, "once-hours", aDay, -2*anHour, -anHour, 0, aDay), aDay+10*anHour))(t)[0].Doubt == "" {
+		t.Error("earlier hours hide that a range starts inside a day")
+	}
+	// Its column has only each row's hour.
+	_, err := list(tableOfWindows(t, n, "rounded", 1, anHour, 2*anHour), anHour+1800)
+	wantCode(t, err, codes.InvalidArgument)
+}
+
 func TestARemovalOfRowsFromInsideAWindowIsRefused(t *testing.T) {
 	// One of the nodes has no replica.
 	for i, n := range servertest.Start(t, 2, 1, 1, longLeases) {

@@ -494,8 +494,14 @@ type TableCopy struct {
 	Deletions []*Deletion `protobuf:"bytes,4,rep,name=deletions,proto3" json:"deletions,omitempty"`
 	Unlisted  uint64      `protobuf:"varint,5,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
 	// If it was dropped: as in a Deletion, for all its files.
-	KeptBy        string `protobuf:"bytes,6,opt,name=kept_by,json=keptBy,proto3" json:"kept_by,omitempty"`
-	ErasedUnixMs  int64  `protobuf:"varint,7,opt,name=erased_unix_ms,json=erasedUnixMs,proto3" json:"erased_unix_ms,omitempty"`
+	KeptBy       string `protobuf:"bytes,6,opt,name=kept_by,json=keptBy,proto3" json:"kept_by,omitempty"`
+	ErasedUnixMs int64  `protobuf:"varint,7,opt,name=erased_unix_ms,json=erasedUnixMs,proto3" json:"erased_unix_ms,omitempty"`
+	// If a cluster's restore has brought it back: the id of the last table of its name until then.
+	Follows uint64 `protobuf:"varint,40,opt,name=follows,proto3" json:"follows,omitempty"`
+	// It was restored or dropped before level 4. A table that was dropped then forgot its source.
+	Early bool `protobuf:"varint,41,opt,name=early,proto3" json:"early,omitempty"`
+	// In the answer to remains_of.
+	Dropped       bool `protobuf:"varint,42,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -577,6 +583,27 @@ func (x *TableCopy) GetErasedUnixMs() int64 {
 		return x.ErasedUnixMs
 	}
 	return 0
+}
+
+func (x *TableCopy) GetFollows() uint64 {
+	if x != nil {
+		return x.Follows
+	}
+	return 0
+}
+
+func (x *TableCopy) GetEarly() bool {
+	if x != nil {
+		return x.Early
+	}
+	return false
+}
+
+func (x *TableCopy) GetDropped() bool {
+	if x != nil {
+		return x.Dropped
+	}
+	return false
 }
 
 type CancelDeletionRequest struct {
@@ -738,7 +765,7 @@ const file_proto_tamp_v1_deletion_proto_rawDesc = "" +
 	"\tdeletions\x18\x01 \x03(\v2\x11.tamp.v1.DeletionR\tdeletions\x126\n" +
 	"\rof_successors\x18\x02 \x03(\v2\x11.tamp.v1.DeletionR\fofSuccessors\x12\x1a\n" +
 	"\bunlisted\x18\x03 \x01(\x04R\bunlisted\x12*\n" +
-	"\x06copies\x18\x04 \x03(\v2\x12.tamp.v1.TableCopyR\x06copies\"\xd5\x01\n" +
+	"\x06copies\x18\x04 \x03(\v2\x12.tamp.v1.TableCopyR\x06copies\"\x9f\x02\n" +
 	"\tTableCopy\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x16\n" +
@@ -746,7 +773,10 @@ const file_proto_tamp_v1_deletion_proto_rawDesc = "" +
 	"\tdeletions\x18\x04 \x03(\v2\x11.tamp.v1.DeletionR\tdeletions\x12\x1a\n" +
 	"\bunlisted\x18\x05 \x01(\x04R\bunlisted\x12\x17\n" +
 	"\akept_by\x18\x06 \x01(\tR\x06keptBy\x12$\n" +
-	"\x0eerased_unix_ms\x18\a \x01(\x03R\ferasedUnixMs\"G\n" +
+	"\x0eerased_unix_ms\x18\a \x01(\x03R\ferasedUnixMs\x12\x18\n" +
+	"\afollows\x18( \x01(\x04R\afollows\x12\x14\n" +
+	"\x05early\x18) \x01(\bR\x05early\x12\x18\n" +
+	"\adropped\x18* \x01(\bR\adropped\"G\n" +
 	"\x15CancelDeletionRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\x06R\arequest\"t\n" +
