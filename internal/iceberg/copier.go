@@ -38,7 +38,7 @@ func (c copier) Check(ctx context.Context, file *tampv1.File) (manifests.Fault, 
 	case errors.Is(err, worker.ErrUnfit):
 		return manifests.OddEncoding, nil
 	}
-	return manifests.NoFault, c.unlessOfFile(ctx, file, err)
+	return manifests.NoFault, blameFile(ctx, err)
 }
 
 func (c copier) Copy(ctx context.Context, file *tampv1.File, path string) (*tampv1.File, error) {
@@ -58,23 +58,23 @@ func (c copier) Copy(ctx context.Context, file *tampv1.File, path string) (*tamp
 		defer body.Close()
 		_, err = io.Copy(local, body)
 	}
-	var made *tampv1.File
-	if err == nil {
-		made, err = w.CopyForEngines(ctx, path, local, local.Size())
-	}
 	if err != nil {
-		return nil, c.unlessOfFile(ctx, file, err)
+		return nil, blameFile(ctx, err)
 	}
-	return made, nil
+	made, err := w.CopyForEngines(ctx, path, local, local.Size())
+	if err != nil && !isPassing(ctx, err) {
+		c.config.Log.Warn("a file can have no stand-in, so engines get it as it is", "table", c.table.GetSpec().GetName(), "path", file.Path, "error", err)
+		return nil, nil
+	}
+	return made, err
 }
 
-// unlessOfFile passes over a file that is missing, damaged or forbidden, which must fail only the queries that read it.
-func (c copier) unlessOfFile(ctx context.Context, file *tampv1.File, err error) error {
+// blameFile takes the error of a read.
+func blameFile(ctx context.Context, err error) error {
 	if err == nil || isPassing(ctx, err) && !errors.Is(err, fs.ErrPermission) {
 		return err
 	}
-	c.config.Log.Warn("a file cannot be checked or copied, so engines get it as it is", "table", c.table.GetSpec().GetName(), "path", file.Path, "error", err)
-	return nil
+	return manifests.ErrUnread
 }
 
 // isPassing reports whether a conversion failed through no fault of its file.

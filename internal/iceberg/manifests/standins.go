@@ -2,6 +2,7 @@ package manifests
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -35,7 +36,10 @@ const (
 	OddEncoding
 )
 
-// A Copier reads and writes a table's files. An error fails the load.
+// ErrUnread means that a file is missing, damaged or forbidden. That must fail only the queries that read it, and may pass.
+var ErrUnread = errors.New("the file cannot be read")
+
+// A Copier reads and writes a table's files. Any error but ErrUnread fails the load.
 type Copier interface {
 	Check(ctx context.Context, file *tampv1.File) (Fault, error)
 	// Copy returns nil if the file can have no copy.
@@ -78,10 +82,18 @@ func (s *StandIns) In(edition *Edition, shape *metadata.Shape) *StandIns {
 // A suspect is a file of a manifest that is not known to be free of faults.
 type suspect struct {
 	*entry
-	in    *manifest
-	file  *tampv1.File
-	fault Fault
-	copy  standIn
+	in     *manifest
+	file   *tampv1.File
+	fault  Fault
+	copy   standIn
+	unread bool
+}
+
+func (f *suspect) note(err error) error {
+	if f.unread = errors.Is(err, ErrUnread); f.unread {
+		return nil
+	}
+	return err
 }
 
 // Show returns the snapshot to give engines for a request of some time. It has the rows of own, and is own unless that needs stand-ins.
@@ -95,17 +107,22 @@ func (s *StandIns) Show(ctx context.Context, bucket Bucket, copier Copier, own *
 	if err != nil {
 		return nil, err
 	}
-	suspects = s.affordable(suspects)
+	isUnread := func(f *suspect) bool { return f.unread }
+	allRead := !slices.ContainsFunc(suspects, isUnread)
+	suspects = s.affordable(slices.DeleteFunc(suspects, isUnread))
 	if err := each(ctx, suspects, func(ctx context.Context, f *suspect) error { return s.findCopy(ctx, copier, f, asked) }); err != nil {
 		return nil, err
 	}
 	shown := own
+	allRead = allRead && !slices.ContainsFunc(suspects, isUnread)
 	if suspects = slices.DeleteFunc(suspects, func(f *suspect) bool { return f.copy.File == nil }); len(suspects) > 0 {
 		if shown, err = s.substitute(ctx, bucket, own, entries, suspects, asked); err != nil {
 			return nil, err
 		}
 	}
-	own.shownBy, own.shown = s, shown
+	if allRead {
+		own.shownBy, own.shown = s, shown
+	}
 	return shown, nil
 }
 
@@ -132,7 +149,7 @@ func (s *StandIns) check(ctx context.Context, bucket Bucket, copier Copier, own 
 	for _, m := range unknown {
 		m.passedBy = s
 	}
-	suspects = slices.DeleteFunc(suspects, func(f *suspect) bool { return f.fault == NoFault })
+	suspects = slices.DeleteFunc(suspects, func(f *suspect) bool { return f.fault == NoFault && !f.unread })
 	for _, f := range suspects {
 		f.in.passedBy = nil
 	}
@@ -149,7 +166,7 @@ func (s *StandIns) findFault(ctx context.Context, copier Copier, f *suspect) (er
 	s.mu.Unlock()
 	if !known {
 		if f.fault, err = copier.Check(ctx, f.file); err != nil {
-			return err
+			return f.note(err)
 		}
 	}
 	s.mu.Lock()
@@ -181,8 +198,8 @@ func (s *StandIns) findCopy(ctx context.Context, copier Copier, f *suspect, aske
 		return nil
 	}
 	made, err := copier.Copy(ctx, f.file, s.edition.Path("stand-in.parquet"))
-	if err != nil {
-		return err
+	if f.copy = (standIn{}); err != nil {
+		return f.note(err)
 	}
 	f.copy = standIn{made, s.edition.sharedUntil()}
 	s.mu.Lock()

@@ -15,18 +15,21 @@ import (
 // A fakeCopier finds a fault in each file whose path ends with 1. A copy holds that path.
 type fakeCopier struct {
 	*model
-	checks, copies atomic.Int64
+	checks, copies        atomic.Int64
+	checkFails, copyFails error
 }
 
 func (c *fakeCopier) Check(_ context.Context, file *tampv1.File) (Fault, error) {
 	if c.checks.Add(1); strings.HasSuffix(file.Path, "1") {
-		return LacksField, nil
+		return LacksField, c.checkFails
 	}
 	return NoFault, nil
 }
 
 func (c *fakeCopier) Copy(_ context.Context, file *tampv1.File, path string) (*tampv1.File, error) {
-	c.copies.Add(1)
+	if c.copies.Add(1); c.copyFails != nil {
+		return nil, c.copyFails
+	}
 	c.store.SetObject(path, []byte(file.Path))
 	return &tampv1.File{Path: path, Bytes: uint64(len(file.Path))}, nil
 }
@@ -68,6 +71,20 @@ func TestStandInsAreSharedUntilTheirEditionEnds(t *testing.T) {
 	// Each copy serves at least four of these loads.
 	if c.checks.Load() != 40 || c.copies.Load() > 10+8+5+3 {
 		t.Errorf("40 files took %d checks and %d copies", c.checks.Load(), c.copies.Load())
+	}
+}
+
+func TestAFileThatComesBackGetsItsStandIn(t *testing.T) {
+	for _, c := range []*fakeCopier{{checkFails: ErrUnread}, {copyFails: ErrUnread}} {
+		c.model = newModel(t, 0)
+		c.add(0, 0)
+		standIns := (*StandIns)(nil).In(c.edition, c.shape)
+		if paths, _ := c.show(standIns); len(paths) != 1 {
+			t.Errorf("while a file is missing, engines get %v", paths)
+		}
+		c.checkFails, c.copyFails = nil, nil
+		_, wrong := c.show(standIns)
+		c.must(wrong)
 	}
 }
 
