@@ -131,13 +131,23 @@ func TestABurstOfLargeCallsKeepsItsConnection(t *testing.T) {
 	check(t, err)
 }
 
-func TestEveryCallOfAPlainGRPCClientsBurstEnds(t *testing.T) {
-	n := servertest.Start(t, 1, 1, 1, nil)[0]
+func TestEveryCallOfAPlainGRPCClientsBurstEnds(t *testing.T) { sendBurst(t, 1, 400) }
+
+func TestBurstsOfSeveralClientsKeepTheirConnections(t *testing.T) { sendBurst(t, 5, 500) }
+
+func sendBurst(t *testing.T, connections, mebibytes int) {
+	t.Helper()
+	address := servertest.Start(t, 1, 1, 1, nil)[0].Address
+	var clients []tampv1.TampClient
+	for range connections {
+		clients = append(clients, servertest.Dial(t, address))
+	}
 	request := &tampv1.GetTableRequest{Table: "absent"}
 	request.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 999, protowire.BytesType), make([]byte, 1<<20)))
 	var calls sync.WaitGroup
-	for range 400 {
+	for i := range mebibytes {
 		calls.Go(func() {
+			n := clients[i%connections]
 			_, err := n.GetTable(t.Context(), request)
 			// The node may also say that it was too busy for the read. A closed connection has the same code, and must fail the test.
 			for status.Code(err) == codes.ResourceExhausted || strings.HasPrefix(status.Convert(err).Message(), "no leader confirmed the read in time") {

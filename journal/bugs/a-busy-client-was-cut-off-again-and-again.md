@@ -14,8 +14,11 @@ A node works on no more of one caller's at once. The node's bound is unchanged. 
 **Other clients.** A node that stops reading never gets a whole request, and small windows would slow sessions. But each message begins with its size. So the node adds up the sizes that a connection has announced,
 and past 128 MiB throttles a plain call before reading it. The others then finish. A sender that ignores this for 192 MiB, and finishes nothing, still loses its connection. Each plain call takes its connection's lock once more.
 
-**What is left.** Several clients can still pass the node's limit together: ten with 100 such calls each lost three connections, and all the calls ended within 3 s.
+**Several clients** could still pass the node's limit together: ten with 100 such calls each lost three connections. So the node also adds up what all have announced, and past 160 MiB throttles each connection's second large call.
+The first is always let in, or a sender that announces and never sends could shut out all the others.
 
-**Test.** `TestLargePlainCallsWaitInTheClient`, `TestABurstOfLargeCallsKeepsItsConnection`, `TestEveryCallOfAPlainGRPCClientsBurstEnds`.
+**What is left.** Hundreds of connections with one large call each, or sessions, can still pass the limit.
+
+**Test.** `TestLargePlainCallsWaitInTheClient`, `TestABurstOfLargeCallsKeepsItsConnection`, `TestEveryCallOfAPlainGRPCClientsBurstEnds`, `TestBurstsOfSeveralClientsKeepTheirConnections`.
 
 That last test failed once on a busy machine: one of its 400 reads heard that no leader had confirmed it in time. That is an answer, which clients retry, and now the test does too. A closed connection still fails it.

@@ -37,15 +37,16 @@ type Arrivals struct {
 	Limit, UnsentLimit int64
 	Log                *slog.Logger
 
-	total [directions]atomic.Int64
-	mu    sync.Mutex
-	conns map[*conn]struct{}
+	total     [directions]atomic.Int64
+	announced atomic.Int64
+	mu        sync.Mutex
+	conns     map[*conn]struct{}
 }
 
 // Watch counts what arrives on a connection, of which nothing must have been read.
 func (a *Arrivals) Watch(c net.Conn) net.Conn {
 	watched := &conn{Conn: c, arrivals: a, read: frames{skip: len(http2.ClientPreface)}, streams: map[uint32][directions]int64{}}
-	watched.burst = burst{limit: a.Limit / 2, first: map[uint32]announcement{}}
+	watched.burst = burst{limit: a.Limit, ofAll: &a.announced, first: map[uint32]announcement{}}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.conns == nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"sync/atomic"
 
 	"golang.org/x/net/http2"
 )
@@ -14,7 +15,9 @@ var ErrBurst = errors.New("too many large requests are arriving on this connecti
 // A burst is the requests that have begun to arrive on one connection. gRPC sends a piece of each in turn, so they
 // could fill the node before any was whole. Those that announce too much in all are refused at once, and the others finish.
 type burst struct {
+	// limit is the node's, and ofAll is what all its connections have announced.
 	limit, announced int64
+	ofAll            *atomic.Int64
 	// first has the streams whose first message is yet to be handed over.
 	first map[uint32]announcement
 	// wasted is what has come for refused calls since any request was finished. A sender that ignores refusals is cut off.
@@ -45,14 +48,20 @@ func (b *burst) hear(frame http2.FrameHeader, payload []byte) {
 		return
 	}
 	if a.come += copy(a.header[a.come:], payload); a.come == messageHeaderBytes {
-		if bytes := int64(binary.BigEndian.Uint32(a.header[1:])); bytes > SmallBytes && b.announced >= b.limit {
+		if bytes := int64(binary.BigEndian.Uint32(a.header[1:])); bytes > SmallBytes && b.isFull() {
 			a.refused = true
 		} else {
 			a.bytes, b.announced = bytes, b.announced+bytes
+			b.ofAll.Add(bytes)
 		}
 		a.wake()
 	}
 	b.first[frame.StreamID] = a
+}
+
+// isFull leaves every connection one large request at a time, whatever the others have announced.
+func (b *burst) isFull() bool {
+	return b.announced >= b.limit/2 || b.announced > SmallBytes && b.ofAll.Load() >= b.limit*5/8
 }
 
 func (a *announcement) wake() {
@@ -65,7 +74,10 @@ func (a *announcement) wake() {
 func (b *burst) drop(stream uint32) {
 	a := b.first[stream]
 	a.wake()
-	b.announced -= a.bytes
+	if a.bytes > 0 {
+		b.announced -= a.bytes
+		b.ofAll.Add(-a.bytes)
+	}
 	delete(b.first, stream)
 }
 
