@@ -3,10 +3,12 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/protobuf/proto"
 
@@ -219,6 +221,15 @@ func (c *Client) NodeStatus(ctx context.Context, address string) (*tampv1.NodeSt
 	return state, err
 }
 
+// directChange is direct for a call that changes something.
+func directChange[Request, Response any](ctx context.Context, c *Client, address string, method unaryMethod[Request, Response], request *Request) (*Response, error) {
+	return direct(ctx, c, address, func(n tampv1.TampClient, ctx context.Context, request *Request, _ ...grpc.CallOption) (*Response, error) {
+		var sent tries
+		response, err := method(n, ctx, request, sent.next())
+		return response, sent.judge(err)
+	}, request)
+}
+
 // direct makes one try on one node.
 func direct[Request, Response any](ctx context.Context, c *Client, address string, method unaryMethod[Request, Response], request *Request) (*Response, error) {
 	var n *node
@@ -239,6 +250,9 @@ func direct[Request, Response any](ctx context.Context, c *Client, address strin
 	ctx, done := n.pin(ctx) // Another call may give up the connection meanwhile.
 	defer done(false)
 	response, err := method(n, ctx, request)
+	if final, ok := errors.AsType[finalError](err); ok {
+		return nil, final.error
+	}
 	if refusal := refusalOf(err); refusal != nil {
 		return nil, fmt.Errorf("%s: %w", address, refusedError(refusal))
 	}

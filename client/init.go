@@ -106,7 +106,7 @@ func (c *Client) Init(ctx context.Context, options InitOptions) (*tampv1.Genesis
 	// In order, so that of two inits that race, the one that loses the first member stops there.
 	for _, i := range empty {
 		request := &tampv1.InitRequest{Genesis: genesis, Id: uint64(i + 1), EmptyRoot: options.EmptyRoot && founded == "" && i == 0}
-		if _, err := direct(ctx, c, addresses[i], tampv1.TampClient.Init, request); err != nil {
+		if _, err := directChange(ctx, c, addresses[i], tampv1.TampClient.Init, request); err != nil {
 			return nil, fmt.Errorf("init is not finished; repeat it once this is put right: %w", err)
 		}
 	}
@@ -147,7 +147,7 @@ func (c *Client) planRestore(ctx context.Context, options InitOptions, genesis *
 func (c *Client) finishStart(ctx context.Context, options InitOptions, what string) error {
 	for {
 		report, err := c.Takeover(ctx, options.Takeover, options.Waiting)
-		if err != nil {
+		if err != nil && !errors.Is(err, ErrTakeoverUnheard) {
 			return fmt.Errorf("the %s is not finished; repeat it once this is put right: %w", what, err)
 		}
 		if options.Clone.tellUndone(report); len(report.GetUnreached()) == 0 {

@@ -36,8 +36,12 @@ func unary[Request, Response any](ctx context.Context, c *Client, method unaryMe
 
 // change is unary for a call that changes something.
 func change[Request, Response any](ctx context.Context, c *Client, method unaryMethod[Request, Response], request *Request) (*Response, error) {
+	return changeAfter(ctx, c, &tries{}, method, request)
+}
+
+// changeAfter is change for a caller that keeps the record of its tries.
+func changeAfter[Request, Response any](ctx context.Context, c *Client, sent *tries, method unaryMethod[Request, Response], request *Request) (*Response, error) {
 	var response *Response
-	var sent tries
 	err := c.retry(ctx, func(ctx context.Context, n *node, _ func()) (err error) {
 		response, err = method(n, ctx, request, sent.next())
 		return sent.judge(err)
@@ -60,7 +64,7 @@ func (t *tries) next() grpc.CallOption {
 func (t *tries) judge(err error) error {
 	refusal := refusalOf(err)
 	if refusal == nil {
-		t.unanswered = t.unanswered || t.reached.Addr != nil
+		t.unanswered = t.unanswered || err != nil && t.reached.Addr != nil
 	} else if statedRefusal(err) == nil && t.reached.Addr != nil {
 		return finalError{unknownError(err, nil)}
 	} else if unknown := doubtful(refusal); unknown != nil && t.unanswered {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
@@ -9,6 +10,7 @@ import (
 )
 
 // Salvage commits copies of the ingests that takeovers have left out. See docs/recovery.md. The report counts only what the last try did.
+// If that found nothing after a try that went unanswered, the outcome is unknown.
 func (c *Client) Salvage(ctx context.Context, req *tampv1.SalvageRequest) (*tampv1.SalvageReport, error) {
 	req = proto.CloneOf(req)
 	var report *tampv1.SalvageReport
@@ -18,12 +20,18 @@ func (c *Client) Salvage(ctx context.Context, req *tampv1.SalvageRequest) (*tamp
 		if req.GetGiveUp() && sent.reached.Addr != nil {
 			req.Repeated = true
 		}
-		return err
+		return sent.judge(err)
 	})
+	if err == nil && sent.unanswered && !req.GetDryRun() && report.SizeVT() == 0 {
+		return nil, fmt.Errorf("%w (one try went unanswered, and may have salvaged or given up ingests, since the next found none left)", ErrUnknown)
+	}
 	return report, err
 }
 
 // CountEarlierUploads counts the objects of earlier epochs that no table or backup has. If the request says so, it first removes them.
 func (c *Client) CountEarlierUploads(ctx context.Context, req *tampv1.EarlierUploadsRequest) (*tampv1.EarlierUploads, error) {
+	if req.GetRemove() {
+		return change(ctx, c, tampv1.TampClient.CountEarlierUploads, req)
+	}
 	return unary(ctx, c, tampv1.TampClient.CountEarlierUploads, req)
 }

@@ -2,23 +2,30 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
+// ErrTakeoverUnheard is an [ErrUnknown]: no shard needs a takeover now, but that may be because the call has made one.
+var ErrTakeoverUnheard = fmt.Errorf("%w (one try went unanswered, and may have made a takeover, since the next found no shard that needs one)", ErrUnknown)
+
 // Takeover makes the cluster go on from its store's history. See docs/recovery.md. Without the request's AcceptDataLoss it only
 // reports what it would do. It returns once every shard that has a leader is open, and meanwhile calls waiting, if that is set,
-// each time that the cluster says why one is not.
+// each time that the cluster says why one is not. With [ErrTakeoverUnheard] it returns a report too.
 func (c *Client) Takeover(ctx context.Context, req *tampv1.TakeoverRequest, waiting func(reason string)) (*tampv1.TakeoverReport, error) {
 	var taken []*tampv1.ShardTakeover
+	var sent tries
 	for {
-		report, err := unary(ctx, c, tampv1.TampClient.Takeover, req)
+		report, err := changeAfter(ctx, c, &sent, tampv1.TampClient.Takeover, req)
 		if err != nil {
 			return nil, err
 		}
 		if taken = slices.Concat(taken, report.GetShards()); report.GetWaiting() == "" {
-			report.Shards = taken
+			if report.Shards = taken; len(taken) == 0 && sent.unanswered && req.GetAcceptDataLoss() {
+				return report, ErrTakeoverUnheard
+			}
 			return report, nil
 		}
 		if waiting != nil {
@@ -35,7 +42,7 @@ func (c *Client) Override(ctx context.Context, address string) (*tampv1.NodeStat
 
 // OverrideWith is [Client.Override] with options for its takeover.
 func (c *Client) OverrideWith(ctx context.Context, address string, req *tampv1.OverrideRequest) (*tampv1.NodeStatus, error) {
-	return direct(ctx, c, address, tampv1.TampClient.Override, req)
+	return directChange(ctx, c, address, tampv1.TampClient.Override, req)
 }
 
 // MoveOptions lift the checks of a move of the store.

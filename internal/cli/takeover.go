@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -53,7 +54,9 @@ func (c *takeoverCmd) Run(ctx context.Context, out *console) error {
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
 	report, err := cl.Takeover(ctx, c.request(), out.sayWaiting)
-	if err != nil {
+	if errors.Is(err, client.ErrTakeoverUnheard) {
+		return fmt.Errorf(`%w. See "tamp status" and "tamp credential list". If it did: %s`, err, afterTakeover)
+	} else if err != nil {
 		return err
 	}
 	printTakeover(out, report.Shards)

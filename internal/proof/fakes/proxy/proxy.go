@@ -1,4 +1,4 @@
-// Package proxy stands between a gRPC client and a secured node, and gives answers of its own.
+// Package proxy stands between a gRPC client and a node, and gives answers of its own.
 package proxy
 
 import (
@@ -27,7 +27,7 @@ import (
 // A Fault is an answer of the proxy's own.
 type Fault func(http.ResponseWriter)
 
-// A Proxy adds TLS and a credential.
+// A Proxy adds TLS and a credential, if its node is secured.
 type Proxy struct {
 	Address string
 	// LosesVerdict has a session reset in place of its next word that a result is committed.
@@ -46,10 +46,13 @@ func Start(t *testing.T, node string, config *tls.Config, secret string) *Proxy 
 	t.Helper()
 	p := &Proxy{tries: map[string]int{}}
 	upstream := &http.Transport{TLSClientConfig: config.Clone(), Protocols: &http.Protocols{}}
-	upstream.Protocols.SetHTTP2(true)
+	upstream.Protocols.SetHTTP2(config != nil)
+	upstream.Protocols.SetUnencryptedHTTP2(config == nil)
 	p.node = &httputil.ReverseProxy{Transport: upstream, ErrorLog: log.New(io.Discard, "", 0), Rewrite: func(r *httputil.ProxyRequest) {
-		r.SetURL(&url.URL{Scheme: "https", Host: node})
-		r.Out.Header.Set("Authorization", "Bearer "+secret)
+		if r.SetURL(&url.URL{Scheme: "http", Host: node}); config != nil {
+			r.Out.URL.Scheme = "https"
+			r.Out.Header.Set("Authorization", "Bearer "+secret)
+		}
 	}}
 	front := httptest.NewUnstartedServer(p)
 	front.Config.Protocols = &http.Protocols{}
@@ -105,7 +108,7 @@ func (p *Proxy) RepeatAll() {
 }
 
 func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if strings.HasSuffix(r.URL.Path, "/Status") || strings.HasSuffix(r.URL.Path, "/ListAddresses") {
+	if isPing(r) || strings.HasSuffix(r.URL.Path, "/ListAddresses") {
 		p.node.ServeHTTP(w, r) // The client makes these by itself.
 		return
 	}
@@ -116,7 +119,7 @@ func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		fault = nil
 	}
 	p.mu.Unlock()
-	if isSession := strings.HasSuffix(r.URL.Path, "/Session"); isSession && fault != nil {
+	if isSession := strings.HasSuffix(r.URL.Path, "/Session") || strings.HasSuffix(r.URL.Path, "/CheckOutputs"); isSession && fault != nil {
 		fault(w)
 		return
 	} else if isSession {
@@ -150,6 +153,17 @@ func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	for _, name := range []string{"Grpc-Status", "Grpc-Message", "Grpc-Status-Details-Bin"} {
 		w.Header()[http.TrailerPrefix+name] = slices.Concat(answer.Header[name], answer.Trailer[name])
 	}
+}
+
+// isPing reports whether a request is for a node's status, with no options.
+func isPing(r *http.Request) bool {
+	if !strings.HasSuffix(r.URL.Path, "/Status") {
+		return false
+	}
+	const emptyMessage = "\x00\x00\x00\x00\x00"
+	body, _ := io.ReadAll(r.Body)
+	r.Body = io.NopCloser(bytes.NewReader(body))
+	return string(body) == emptyMessage
 }
 
 type verdictLoser struct {
