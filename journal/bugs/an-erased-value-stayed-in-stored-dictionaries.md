@@ -24,8 +24,8 @@ Saying so only if the deletion tests that column was rejected too: a deletion by
 A model then found two more: the copies in a restored table did not count as imported, and a file with no Arrow schema did not count as having categories
 (`test_a_deleted_value_leaves_the_categories_of_a_restored_import`, `test_a_deleted_value_leaves_a_dictionary_that_no_arrow_schema_tells_of`).
 
-**Still open.** A writer that converts nothing, as those of the first three releases, can leave categories in a column that is declared as plain text. The catalog's record of its file is the same as that of a converted one.
-Sweeping every unmerged file would find them, and was not built. Each deletion in any table with text would then wait for any quarantined file (`TestKnownBugNoSweepReadsCategoriesThatAWriterLeftInAColumnOfPlainText`).
+It also found categories that the third release's writers had left in a column of plain text. So the rule was turned round: in a table with text, every file is suspect unless a merge wrote it or it has bounds
+(`TestASweepOfPlainTextReadsEachFileThatMayNotHaveBeenConverted`).
 
 **Cost.** In such a table a deletion reads every file that was written or imported since the last, in any cell, and its forecast counts those. It waits if one of them is quarantined, and for a worker of this release.
 A table with ordered categories never calls a deletion erased, even if they are harmless, such as the levels of a log.

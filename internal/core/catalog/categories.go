@@ -23,8 +23,8 @@ type categories byte
 
 const (
 	inNoFile categories = iota
-	// Writers convert a column to the table's plain text, and an import does not.
-	inImportedFiles
+	// Writers convert a column to the table's plain text. An import does not, nor did the first three releases.
+	inUnconvertedFiles
 	inAnyFile
 )
 
@@ -41,7 +41,7 @@ func categoriesOf(spec *tampv1.TableSpec) categories {
 	case strings.Count(schema, `"dictionary":true`) > strings.Count(schema, `"dictionary":true,"ordered":true`):
 		return inAnyFile
 	}
-	return inImportedFiles
+	return inUnconvertedFiles
 }
 
 var markOfCategories = regexp.MustCompile(`(:"|: )(enum|ordered) \d+;`)
@@ -63,7 +63,7 @@ func countDroppedColumns(spec *tampv1.TableSpec) uint64 {
 // planSweep completes a new deletion from level 4, and the table's record of them.
 func (t *tableState) planSweep(d *wire.SavedDeletion, all *wire.Deletions) {
 	d.Ordered = hasOrderedCategories(t.spec)
-	d.Sweeps = t.cached.categories == inAnyFile || t.cached.categories == inImportedFiles && (t.importedRuns > 0 || t.source() != 0)
+	d.Sweeps = t.cached.categories != inNoFile
 	if drops := countDroppedColumns(t.spec); d.Sweeps && (all.SweptFrom == 0 || all.SweptDrops != drops) {
 		all.SweptFrom, all.SweptDrops = d.Shown.Number, drops
 	}
@@ -93,10 +93,10 @@ func filterIn(d *wire.SavedDeletion, cell Cell) *tampv1.RowFilter {
 }
 
 // mayHaveOthersValues reports whether a file may have categories that none of its rows has.
-// A restored table's copies do not say which were imported.
+// Only a worker's build, or bounds, show that it was converted.
 func (t *tableState) mayHaveOthersValues(f *File) bool {
 	return f.Cleared < max(1, t.deletions.GetSweptFrom()) &&
-		(t.cached.categories == inAnyFile || t.cached.categories == inImportedFiles && (f.Origin == imported || t.source() != 0))
+		(t.cached.categories == inAnyFile || t.cached.categories == inUnconvertedFiles && (f.Origin == imported || f.Build == noBuild && f.Bounds == ""))
 }
 
 // keptAsCategories takes what keeps a deletion's files, or "".

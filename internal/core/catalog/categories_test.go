@@ -1,11 +1,9 @@
 package catalog
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/core/runstore"
-	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -31,13 +29,18 @@ func TestASweepTrustsNoEarlierWorker(t *testing.T) {
 	}
 }
 
-func TestKnownBugNoSweepReadsCategoriesThatAWriterLeftInAColumnOfPlainText(t *testing.T) {
+func TestASweepOfPlainTextReadsEachFileThatMayNotHaveBeenConverted(t *testing.T) {
 	t.Parallel()
-	table := newBackedUp().Table("t")
+	table := &Table{}
 	table.setSpec(&tampv1.TableSpec{Format: parquetFormat, FormatOptions: `{"columns":{"u":"BYTE_ARRAY/STRING"}}`, Schema: `{"fields":[1]}`})
-	var wrong error
-	if written := (runstore.Maker{Origin: Origin{Counter: 1}}); !table.mayHaveOthersValues(&File{Optional: runstore.Optional{Maker: written}}) {
-		wrong = errors.New("a file of the third release's writer passes for one that was converted")
+	token := Origin{Counter: 1}
+	for file, want := range map[runstore.Optional]bool{
+		{Maker: runstore.Maker{Origin: token}}:              true,
+		{Maker: runstore.Maker{Origin: token}, Bounds: "b"}: false,
+		{Maker: runstore.Maker{Origin: token, Build: 1}}:    false,
+	} {
+		if table.mayHaveOthersValues(&File{Optional: file}) != want {
+			t.Errorf("%+v is suspect: %t", file, !want)
+		}
 	}
-	known.Bug(t, wrong)
 }
