@@ -62,6 +62,9 @@ func (i *inspector) inspect(ctx context.Context, path string, size int64, place 
 		if file, wider, err = parquet.Inspect(spec, object, size); err == nil && wider != spec {
 			err = i.addColumns(wider)
 		}
+		if err == nil && !i.exported {
+			err = parquet.CheckDecimals(ctx, spec, object, size)
+		}
 		if err == nil && place != nil {
 			err = place(object)
 		}
