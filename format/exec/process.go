@@ -2,6 +2,7 @@ package exec
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -42,7 +44,7 @@ func (m *Merger) run(ctx context.Context, stdin []byte, scratch string, progress
 	cmd.Env = append(slices.DeleteFunc(cmd.Environ(), isForTheStore), "TMPDIR="+scratch)
 	cmd.SysProcAttr = ownGroup()
 	cmd.WaitDelay = strayWait
-	killGroup := func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
+	killGroup := sync.OnceValue(func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) })
 	cmd.Cancel = killGroup
 
 	// Linux ties the program's death to the thread that started it, so that thread must outlast it.
@@ -51,13 +53,12 @@ func (m *Merger) run(ctx context.Context, stdin []byte, scratch string, progress
 	if err := cmd.Start(); err != nil {
 		return nil, fmt.Errorf("the merger did not start: %w", err)
 	}
-	err := cmd.Wait()
+	// Once the program is reaped, its id may pass to a stranger's group.
+	reap := awaitExit(cmd)
 	exited()
-	if err == nil {
-		err = awaitGroup(cmd.Process.Pid)
-	}
-	_ = killGroup() // The group is usually empty by now.
-	switch {
+	err := awaitGroup(cmd.Process.Pid)
+	_ = killGroup() // Usually nothing in it runs by now.
+	switch err = cmp.Or(reap(), err); {
 	case ctx.Err() != nil:
 		err = context.Cause(ctx)
 	case errors.Is(err, exec.ErrWaitDelay):
