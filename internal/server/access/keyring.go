@@ -208,8 +208,8 @@ func (k *Keyring) adopt(list *tampv1.CredentialList) {
 		holders[sum] = h
 	}
 	for sum, gone := range k.holders {
-		// Copies may lack a credential that is good, and a revocation that was never acknowledged.
-		missing := list.FromCopies && holders[sum] == nil
+		// Copies and old disks may lack a credential that is good, and a revocation that was never acknowledged.
+		missing := (list.FromCopies || list.Lost) && holders[sum] == nil
 		switch {
 		case missing && gone.revoked():
 			holders[sum] = gone
@@ -296,11 +296,11 @@ func (k *Keyring) find(ctx context.Context, sum digest, needsFresh bool) (view, 
 		v = k.view(sum)
 	}
 	switch {
-	case v.holder == nil && !v.copied && !v.confirmedAt.Before(asked):
+	case v.holder == nil && !v.copied && !v.lost && !v.confirmedAt.Before(asked):
 		return v, errUnknownSecret
 	case v.holder != nil && v.holder.over():
 		return v, context.Cause(v.holder.ctx)
-	case needsFresh && v.lost:
+	case v.lost && (needsFresh || v.holder == nil):
 		return v, errLost
 	case v.holder == nil || needsFresh && !v.fresh():
 		return v, errUnconfirmed

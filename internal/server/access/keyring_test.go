@@ -234,6 +234,20 @@ func TestOnlySoManyStrangersWait(t *testing.T) {
 	})
 }
 
+func TestOldDisksRefuseNoCredentialForGood(t *testing.T) {
+	c := &cluster{list: listOf(1, false)}
+	withKeyring(t, c, func(_ *testing.T, enter func(string, rule, error) context.Context) {
+		writing := methodRules[tampv1.Tamp_CreateTable_FullMethodName]
+		enter("a", writing, nil)
+		c.set(false, &tampv1.CredentialList{Stamp: 2, Lost: true})
+		time.Sleep(2 * refreshEvery)
+		enter("a", writing, errLost)
+		enter("a", methodRules[tampv1.Tamp_Status_FullMethodName], errLost)
+		c.set(false, listOf(1, false))
+		enter("a", writing, nil)
+	})
+}
+
 func TestAClusterThatHasLostAcceptsOnlyTheRootCredential(t *testing.T) {
 	c := &cluster{list: listOf(1, false)}
 	withKeyring(t, c, func(t *testing.T, enter func(string, rule, error) context.Context) {
