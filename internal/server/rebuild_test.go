@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/quarrystone/tamp/internal/server"
 	"github.com/quarrystone/tamp/internal/server/servertest"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
 )
 
 // aliasOf returns another address of a store, and a switch that cuts that off.
@@ -150,16 +152,49 @@ func TestAShardIsRebuiltWithTheCommitsThatTheStoreLacks(t *testing.T) {
 	}
 }
 
+func lastingMarkers(t *testing.T) string {
+	markers, err := os.MkdirTemp("/dev/shm", "tamp-test") //nolint:usetesting // It must be memory-backed.
+	if err != nil {
+		t.Skip("without sync markers, a restart waits for the store")
+	}
+	t.Cleanup(func() { check(t, os.RemoveAll(markers)) })
+	return markers
+}
+
+func TestAShardIsRebuiltByItsTrailThoughItsChainWasTrimmed(t *testing.T) {
+	store, down := aliasOf(t, storetest.Start(t).Store)
+	m := startWithMarkers(t, store, lastingMarkers(t))
+	bucket, err := s3store.Open(store)
+	check(t, err)
+	m.overflowOutbox() // That brings a later checkpoint.
+	check(t, m.create())
+	m.awaitShipping()
+	objects, err := bucket.List(t.Context(), "tamp/chain/", "")
+	check(t, err)
+	var links, trimmed []string
+	for _, object := range objects {
+		if strings.HasSuffix(object.Path, ".checkpoint") {
+			trimmed = links[:len(links)-1]
+		} else if !strings.Contains(object.Path, ".") && !strings.HasSuffix(object.Path, "00000") {
+			links = append(links, object.Path)
+		}
+	}
+	if failed := bucket.Delete(t.Context(), trimmed); len(trimmed) == 0 || len(failed) > 0 {
+		t.Fatal("nothing was trimmed of", objects, failed)
+	}
+	down.Store(true)
+	m.overflowOutbox()
+	m.untilSnapshot(m.ingest)
+	m.Stop()
+	down.Store(false)
+	m.checkRebuilt("*.snapshot")
+}
+
 func TestAShardIsRebuiltAfterAnOutageThatOutlastsItsOutbox(t *testing.T) {
 	for _, damaged := range []string{"snapshot", "piece"} {
 		t.Run(damaged, func(t *testing.T) {
 			store, down := aliasOf(t, storetest.Start(t).Store)
-			markers, err := os.MkdirTemp("/dev/shm", "tamp-test") //nolint:usetesting // It must be memory-backed.
-			if err != nil {
-				t.Skip("without sync markers, a restart waits for the store")
-			}
-			t.Cleanup(func() { check(t, os.RemoveAll(markers)) })
-			m := startWithMarkers(t, store, markers)
+			m := startWithMarkers(t, store, lastingMarkers(t))
 			down.Store(true)
 			for range 2 {
 				m.overflowOutbox()

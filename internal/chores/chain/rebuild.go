@@ -58,9 +58,11 @@ func (s *search) rebuild(ctx context.Context, request *shard.Rebuild) (*wire.Sna
 		return nil, nil, err
 	}
 	var passed []*wire.LinkHeader
-	for name, left := head.Link.Name, linksBeforeSnapshot; name != "" && left > 0; {
+	for name, left := head.Link.Name, linksBeforeSnapshot; s.has(string(name)) && left > 0; {
 		header, err := s.Header(ctx, name)
-		if err != nil {
+		if s.setAside(err) {
+			break
+		} else if err != nil {
 			return nil, nil, err
 		}
 		if entries, place := request.Join(header); place != nil {

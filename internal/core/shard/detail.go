@@ -25,7 +25,7 @@ func (s *Shard) Detail(now time.Duration, table string, pools ...string) *tampv1
 	if t := s.catalog.Table(table); t != nil {
 		s.dispatcher.SetTime(now)
 		detail.Diagnosis = &tampv1.Diagnosis{Table: t.Status(), Findings: s.dispatcher.Explain(t)}
-		if why := cmp.Or(s.leader.slowLog(), s.dispatcher.Throttle(s.leader.backlog())); why != "" {
+		if why := cmp.Or(s.leader.slowLog(), s.leader.throttleJobs()); why != "" {
 			detail.Diagnosis.Findings = append(detail.Diagnosis.Findings, &tampv1.Finding{
 				Kind: tampv1.FindingKind_FINDING_KIND_THROTTLED,
 				Text: fmt.Sprintf("Shard %d starts no jobs for now: %s.", s.cfg.Shard, why),
