@@ -10,6 +10,9 @@ Their workers give neither, and nor does the one in the API's guide: both fields
 
 **The second attempt.** Such a result's outputs were made to have just its inputs' range of keys. The bug's test still committed, since the files of one cell often have one range. And a script of sound commits failed. An import may also declare a wider range than its file has.
 
+**Withholding only the jobs whose inputs have no digest or checksum** was weighed, and not built. A poll does not say whether its worker will give the hash, so the fourth release's workers, which do, would lose those jobs too.
+They include the first merge of every folder of Parquet files that is imported from a store with its own checksums.
+
 **Why there is no other fix.** Such a result says nothing of what the worker read, so it is the same message whether or not the bit flipped. A check before sending leaves the wire and the worker's own memory.
 
 **Test.** `TestKnownBugAWorkerThatGivesNoHashCommitsAMergeOfOtherFiles`.
