@@ -210,7 +210,7 @@ func (p *plan) refuseLateTime() error {
 		if first == nil || p.req.GetGiveUpCommits() || p.point.atMs == unfinished(p.rewinds()).GetFromMs() {
 			break
 		}
-		if endMs = min(endMs, first.chain.WholeUntil(s.head.Header)); why == "" && endMs < p.point.atMs && p.point.atMs <= lastMs {
+		if endMs = min(endMs, first.chain.WholeUntil(s.head.Header)); why == "" && endMs < min(p.point.atMs, lastMs) {
 			why = fmt.Sprintf("shard %d may have had commits that it could not save, so unless you add --give-up-commits, ", s.shard)
 		}
 	}
