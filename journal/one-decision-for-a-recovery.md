@@ -30,3 +30,6 @@ The next recovery refuses, and says how to go on. Finishing a restore unasked wa
 - Asking for consent to any damaged object above the head broke the rule that a stray stops nothing. It must directly follow a listed claim or link.
 
 `TestARecoveryThatMeetsAFaultAtAnyRequestLosesNothing` fails, spoils, denies or cuts off the requests of ten procedures. It then repeats, restarts, restores or undoes, as the refusals advise. It tries a sample, or all with `-fault-every 1`. Before this change, 14 of its first 18 parts failed.
+
+It has since gained a salvage, listings that lack their last object or have a wrong size, and a client's oracle. That keeps only what was acknowledged, and reads each row from the store, before and after the manual's last steps. It reads a clone's backup too.
+At dc786b82, 56 of its 90 parts fail: most by the settings, and some by rows and a revocation.

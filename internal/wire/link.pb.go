@@ -53,8 +53,10 @@ type LinkHeader struct {
 	Whereabouts *Whereabouts `protobuf:"bytes,322,opt,name=whereabouts,proto3" json:"whereabouts,omitempty"`
 	// The entries' guessed times may be this much too early.
 	ClocksBehindMs int64 `protobuf:"varint,323,opt,name=clocks_behind_ms,json=clocksBehindMs,proto3" json:"clocks_behind_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In the first link after a move: the last that was settled in the old store. The move copies the links up to it afterwards.
+	MovedAfter    string `protobuf:"bytes,70,opt,name=moved_after,json=movedAfter,proto3" json:"moved_after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LinkHeader) Reset() {
@@ -197,6 +199,13 @@ func (x *LinkHeader) GetClocksBehindMs() int64 {
 		return x.ClocksBehindMs
 	}
 	return 0
+}
+
+func (x *LinkHeader) GetMovedAfter() string {
+	if x != nil {
+		return x.MovedAfter
+	}
+	return ""
 }
 
 // Where a recovery can ask whether a cluster still runs.
@@ -477,7 +486,7 @@ var File_internal_wire_link_proto protoreflect.FileDescriptor
 
 const file_internal_wire_link_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/link.proto\x12\ttamp.wire\x1a\x1bproto/tamp/v1/cluster.proto\"\xec\x03\n" +
+	"\x18internal/wire/link.proto\x12\ttamp.wire\x1a\x1bproto/tamp/v1/cluster.proto\"\x8d\x04\n" +
 	"\n" +
 	"LinkHeader\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x06R\x05chain\x12\x14\n" +
@@ -499,7 +508,9 @@ const file_internal_wire_link_proto_rawDesc = "" +
 	"last_index\x18\xc0\x02 \x01(\x04R\tlastIndex\x12\x1a\n" +
 	"\blast_sum\x18\xc1\x02 \x01(\x06R\alastSum\x129\n" +
 	"\vwhereabouts\x18\xc2\x02 \x01(\v2\x16.tamp.wire.WhereaboutsR\vwhereabouts\x12)\n" +
-	"\x10clocks_behind_ms\x18\xc3\x02 \x01(\x03R\x0eclocksBehindMs\"E\n" +
+	"\x10clocks_behind_ms\x18\xc3\x02 \x01(\x03R\x0eclocksBehindMs\x12\x1f\n" +
+	"\vmoved_after\x18F \x01(\tR\n" +
+	"movedAfter\"E\n" +
 	"\vWhereabouts\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\"\x93\x01\n" +

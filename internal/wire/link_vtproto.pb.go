@@ -92,6 +92,15 @@ func (m *LinkHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if len(m.MovedAfter) > 0 {
+		i -= len(m.MovedAfter)
+		copy(dAtA[i:], m.MovedAfter)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MovedAfter)))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
+	}
 	if len(m.Previous) > 0 {
 		i -= len(m.Previous)
 		copy(dAtA[i:], m.Previous)
@@ -477,6 +486,10 @@ func (m *LinkHeader) SizeVT() (n int) {
 	l = len(m.Previous)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.MovedAfter)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.BeatMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BeatMs))
@@ -920,6 +933,38 @@ func (m *LinkHeader) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Previous = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MovedAfter", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MovedAfter = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 240:
 			if wireType != 0 {

@@ -28,6 +28,9 @@ A shard that had yet to tell shard 0 of its changes passed for idle, so the rest
 Any other time needs `--give-up-commits`, and the refusal gives the last that does not. Below level 4 no shard can say so, so any time after an idle shard's last link needs that.
 An idle shard costs one read and one entry in shard 0 every 5 s. The test is `TestATimeJustBeforeTheLossIsRefusedUnlessEveryShardIsKnownToHaveSavedIt`.
 
-## Still open
+## The times just before a move
 
-**The times between the copy of a bucket and its move are refused**, since those links are only in the old store. Having the move copy them was built, and passed its test. It was taken out again: in the simulator, a copied link needed a file that the new store had yet to get, and a new store that failed writes held up the decision. Copying them after the arrival would be safe, but the arrival's link names the copy's head as the one before it, so the search for a time must change too.
+Those between the copy of a bucket and its move were refused, since their links were only in the old store. Having the move copy them was built, and passed its test. It was taken out again: in the simulator, a copied link needed a file that the new store had yet to get, and a new store that failed writes held up the decision.
+
+The move now copies them after the arrival, when they are below the head and decide nothing. The arrival's link names the seal, and a search for a time goes there if that is whole.
+It costs up to 10 s after writes have resumed. Those times are still refused after `--old-store-gone`, or if the command is cut short. The test is `TestATimeBetweenTheCopyOfABucketAndItsMoveIsRestored`.

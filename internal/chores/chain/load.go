@@ -100,7 +100,7 @@ func (f Folder) LoadAt(ctx context.Context, timeMs int64, known Name) (c *catalo
 		}
 		g, resumed, err := s.goalAt(ctx, head.Link.Name, timeMs)
 		if err == nil && resumed != nil {
-			err = s.checkGap(ctx, resumed, timeMs)
+			err = s.checkGap(ctx, g.end, resumed, timeMs)
 		}
 		if err == nil {
 			c, err = s.loadUntil(ctx, g, timeMs)
@@ -145,15 +145,27 @@ func (s *search) goalAt(ctx context.Context, head Name, timeMs int64) (goal, *wi
 			return g, nil, err
 		}
 		if from.GetTimeMs() <= timeMs {
-			if earliest.GetPrevious() == string(g.end) && earliest.GetParent() == "" {
+			if earliest != nil && earliest.GetParent() == "" {
 				return g, earliest, nil
 			}
 			return g, nil, nil
 		}
 		if earliest, g = from, (goal{Name(from.GetName()), Name(from.GetName())}); from.GetParent() == "" {
-			g = goal{end: Name(from.GetPrevious())}
+			if g, err = s.goalBefore(ctx, from); err != nil {
+				return g, nil, err
+			}
 		}
 	}
+}
+
+// goalBefore returns the last whole link in the past of one that has no parent.
+func (s *search) goalBefore(ctx context.Context, link *wire.LinkHeader) (goal, error) {
+	if moved := (goal{end: Name(link.GetMovedAfter())}); link.GetMovedAfter() > link.GetPrevious() {
+		if p, err := s.pathTo(ctx, moved); err != nil || p.End() != "" {
+			return moved, err
+		}
+	}
+	return goal{end: Name(link.GetPrevious())}, nil
 }
 
 func showTime(unixMs int64) string { return time.UnixMilli(unixMs).UTC().Format(time.RFC3339Nano) }

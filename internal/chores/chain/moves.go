@@ -31,3 +31,36 @@ func (f Folder) LastMove(ctx context.Context) (last uint64, err error) {
 	})
 	return last, err
 }
+
+// CopyLinksFrom follows a move. It adds the links that the old store got after the bucket was copied, so that their times can be read.
+// They are all below the head, and so decide nothing.
+func (f Folder) CopyLinksFrom(ctx context.Context, old Folder, isOwn func(string) bool) error {
+	here, err := f.list(ctx, "")
+	if err != nil {
+		return err
+	}
+	there, err := old.list(ctx, "")
+	if err != nil {
+		return err
+	}
+	first := len(there.links)
+	for first > 0 && !here.lists(there.links[first-1]) {
+		first--
+	}
+	for _, name := range there.links[first:] {
+		if first == 0 || name > here.LastLink() || !isOwn(string(name)) {
+			continue
+		}
+		data, err := read(ctx, old.Store, old.Prefix()+string(name), there.sizes[string(name)])
+		if err == nil {
+			_, _, _, err = unframe(linkMagic, data)
+		}
+		if err == nil {
+			err = f.put(ctx, string(name), data)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -65,9 +65,10 @@ func (f Folder) atEndOfLog(ctx context.Context, timeMs int64, visit func(*search
 }
 
 // checkGap refuses a time between a link with no parent and the head before it, unless the shard was only idle then.
-func (s *search) checkGap(ctx context.Context, link *wire.LinkHeader, timeMs int64) error {
-	previous, err := s.Header(ctx, Name(link.GetPrevious()))
-	if err != nil || previous.GetTimeMs() >= timeMs {
+func (s *search) checkGap(ctx context.Context, before Name, link *wire.LinkHeader, timeMs int64) error {
+	previous, err := s.Header(ctx, before)
+	wasMoving := previous.GetSealedFor() != nil && link.GetMovedAfter() == string(before)
+	if err != nil || previous.GetTimeMs() >= timeMs || wasMoving {
 		return err
 	}
 	restored, err := s.restores(ctx, link)

@@ -116,6 +116,10 @@ func (*Shipper) header(c *catalog.Catalog, h *wire.LinkHeader) {
 	if c.Chain().GetStage() == chainstate.Sealed {
 		h.SealedFor = c.Settings().GetStore()
 	}
+	// A takeover arrives too, in an epoch of its own.
+	if now := c.Chain(); now.GetStage() == chainstate.Arriving && now.IsSettled(now.GetEpoch().GetLink()) {
+		h.MovedAfter = now.GetSettledName()
+	}
 }
 
 // send writes the draft, and settles it.

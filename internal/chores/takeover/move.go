@@ -7,7 +7,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/chores"
@@ -50,11 +53,12 @@ func (o Operator) Move(ctx context.Context, req *tampv1.ConfigureRequest) (*tamp
 	to := proto.CloneOf(seen.GetStore())
 	proto.Merge(to, change.GetStore())
 	sealing := slices.ContainsFunc(views, func(v *view) bool { return v.chain.GetStage() == chainstate.Sealed })
+	var m *move
 	switch {
 	case change.Revision != seen.GetRevision() || seen.GetStore().GetEndpoint() == "" || to.GetBucket() != seen.GetStore().GetBucket():
 		// Shard 0 refuses it, unless it repeats a change that was made.
 	case to.GetEndpoint() != seen.GetStore().GetEndpoint():
-		m := &move{Operator: o, req: req, settings: seen, checked: make([]map[uint64]uint64, len(views))}
+		m = &move{Operator: o, req: req, settings: seen, checked: make([]map[uint64]uint64, len(views))}
 		if change.StoreFence, err = m.vet(ctx, views, to); err != nil {
 			if refusal, refused := errors.AsType[Refusal](err); refused {
 				err = "nothing was changed: " + refusal
@@ -75,7 +79,29 @@ func (o Operator) Move(ctx context.Context, req *tampv1.ConfigureRequest) (*tamp
 	if change.StoreMove == nil && !slices.ContainsFunc(views, isMoving) {
 		return record.GetSettings(), nil
 	}
-	return record.GetSettings(), o.finishMove(ctx)
+	if err = o.finishMove(ctx); err == nil && m != nil && !req.GetOldStoreGone() {
+		m.copyLastLinks(ctx)
+	}
+	return record.GetSettings(), err
+}
+
+// The copying of the last links takes at most this long.
+const copyPatience = 10 * time.Second
+
+// copyLastLinks ignores failures, since the move has ended. The times of a link that it misses are refused.
+func (m *move) copyLastLinks(ctx context.Context) {
+	patience := copyPatience
+	if deadline, limited := ctx.Deadline(); limited {
+		patience = min(patience, time.Until(deadline)/2)
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	_ = chores.Each(m.Env, len(m.checked), parallelChecks, func(i int) error {
+		if v, _ := m.ask(ctx, uint32(i)); v != nil && v.chain.Phase() == chainstate.Open && v.store().SameObjects(m.to.location) {
+			_ = m.to.OfShard(v.shard).CopyLinksFrom(ctx, m.from.OfShard(v.shard), v.chain.Owns)
+		}
+		return nil
+	})
 }
 
 func isMoving(v *view) bool {
@@ -184,6 +210,9 @@ func (m *move) vetLeaving(ctx context.Context, v *view) error {
 	}
 	if err == nil || ctx.Err() != nil {
 		return ctx.Err()
+	}
+	if status.Code(err) == codes.Unavailable { // The shard has no leader, which says nothing of the store.
+		return err
 	}
 	if now, _ := m.ask(ctx, v.shard); now != nil && now.chain.Phase() != chainstate.Open {
 		return cmp.Or(m.vetPhase(ctx, now), err)

@@ -11,10 +11,12 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
-	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -364,16 +366,39 @@ func TestARestoreThatReachesItsShardsOneByOneIsStillOneDecision(t *testing.T) {
 	}
 }
 
-func TestKnownBugATimeBetweenTheCopyOfABucketAndItsMoveIsRefused(t *testing.T) {
+func TestATimeBetweenTheCopyOfABucketAndItsMoveIsRestored(t *testing.T) {
 	t.Parallel()
 	inEstate(t, func(e *estate) {
 		e.copyBucket()
-		then := time.Now()
+		then, want := time.Now(), e.acknowledged
 		time.Sleep(time.Second)
+		e.tableIn(1).Drop()
 		must(e.T, e.move())
+		e.write()
+		time.Sleep(aWhile)
 		e.loseDisks(otherStore, e.at(then))
-		refusal := e.takeOver(&tampv1.TakeoverRequest{})
-		known.Bug(e.T, refusal)
-		wantRefusal(e.T, refusal, "it has none between")
+		must(e.T, e.takeOver(&tampv1.TakeoverRequest{}))
+		e.wantOneOf(want)
+	})
+}
+
+// A leaderless cluster loses its leaders whenever a link is asked for.
+type leaderless struct{ chores.Logger }
+
+func (l leaderless) Log(ctx context.Context, id uint32, commands ...*wire.Command) (*wire.Outcome, error) {
+	if commands[0].GetChain().GetWant() {
+		return nil, status.Error(codes.Unavailable, "no leader")
+	}
+	return l.Logger.Log(ctx, id, commands...)
+}
+
+func TestAMoveThatMeetsAnElectionDoesNotAdviseGivingUpTheStore(t *testing.T) {
+	t.Parallel()
+	inEstate(t, func(e *estate) {
+		o := e.Operator()
+		o.Cluster = leaderless{e}
+		if _, err := o.Move(e.T.Context(), &tampv1.ConfigureRequest{Settings: inOtherStore()}); status.Code(err) != codes.Unavailable {
+			e.T.Errorf("the move gave %v", err)
+		}
 	})
 }
