@@ -66,7 +66,8 @@ That settles a first day, six hours, other zones, hours that are all midnights a
 Earlier rows still leave a doubt, since the windows may go by a column of integers.
 
 A model broke the first version in three ways. A column that only repeats the window's start passed for the rows' times. Other partitions' windows lifted a refusal, which was meant to help sparse hours and was undone. And thirty fixed days passed for February.
-It also showed that one tenant's days cleared a start inside another's, of another zone. So each partition's last window is now judged too: refused if it keeps to a declared length, and doubted if its times span the start.
+It also showed that one tenant's days cleared a start inside another's, of another zone. So each partition's last window is now judged too: refused if it keeps to a declared length, and doubted if that length or any of its times span the start.
+With neither, or if an undeclared window began over a day before, mixed windows still pass in silence. To doubt them all would warn on most listings of sparse partitions.
 A refusal on those times alone would stop any sparse table whose only column of times says when rows were loaded. The cost is a pass over a day of runs, for each first listing of a range in a Parquet table with no tie.
 
 Files with no bounds of times, as in any other format, give the catalog nothing more, and the proof above stands. Two other designs were weighed for them.

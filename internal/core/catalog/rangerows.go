@@ -86,8 +86,9 @@ func (im *Image) judgeEachPartition(filter *tampv1.ListFilesRequest) (doubt stri
 		case l.Window == start || length != 0 && l.Window+length <= start || im.IsJoined(l.Cell):
 		case length != 0 && l.gap == length && longestBeside(start-l.Window) < length && im.keepsToLength(filter, l.Partition):
 			return "", startsInside(start, l.Window, length)
-		case doubt == "" && (l.gap == 0 || l.gap > start-l.Window) && im.rowTimesOf(&l.Partition, l.Window, start).span():
-			doubt = fmt.Sprintf("window %d of partition %q has times on both sides of the range's start, and all its rows are left out. Start there, and filter the rows by their time", l.Window, l.Partition)
+		case doubt != "" || l.gap != 0 && l.gap <= start-l.Window:
+		case length != 0 && !im.calendarEndsEarly(filter, l.Window), im.rowTimesOf(&l.Partition, l.Window, start).spanning > 0:
+			doubt = fmt.Sprintf("the range may start inside window %d of partition %q, whose rows are left out. Start there, and filter the rows by their time", l.Window, l.Partition)
 		}
 	}
 	return doubt, nil

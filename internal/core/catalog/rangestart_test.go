@@ -118,6 +118,31 @@ func TestAnotherPartitionsWindowsExcuseNoStart(t *testing.T) {
 	}
 }
 
+// twoZones has one tenant's day, which starts five hours before another's. It returns the start of that.
+func twoZones(t *testing.T) (*Catalog, int64) {
+	const midnight = 1_799_366_400
+	c := withWindows(t, midnight, []int64{0})
+	applyLines(t, c, fmt.Sprintf(`commit {#4@0 runs {partition: "other" window: %d file(4, a, 1, a, z)}}`, midnight+5*hourSeconds))
+	return c, midnight + 5*hourSeconds
+}
+
+func TestADeclaredWindowThatMayReachAStartIsNamed(t *testing.T) {
+	c, start := twoZones(t)
+	applyLines(t, c, `alter_table {table: "t" id: 64 retention {window_seconds: 86400}}`)
+	if doubt, err := judgeStart(c, start); doubt == "" || err != nil {
+		t.Errorf("got %q and %v", doubt, err)
+	}
+}
+
+// Its catalog is that of a table of hours with sparse partitions.
+func TestKnownBugOtherWindowsHideThatARangeStartsInsideOne(t *testing.T) {
+	var wrong error
+	if doubt, err := judgeStart(twoZones(t)); doubt == "" && err == nil {
+		wrong = errors.New("one tenant's day is left out in silence")
+	}
+	known.Bug(t, wrong)
+}
+
 // A windowGrid gives the start of a table's nth window.
 type windowGrid func(n int) int64
 
