@@ -1,11 +1,14 @@
 package parquet_test
 
 import (
+	"bytes"
 	"errors"
 	"strings"
 	"testing"
 
+	"github.com/quarrystone/tamp/format/parquet"
 	"github.com/quarrystone/tamp/internal/proof/known"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 func TestStoredTextThatIsNotUTF8IsNotMergedWithSoundRows(t *testing.T) {
@@ -49,6 +52,25 @@ func TestKnownBugADeletionMergesTextThatIsNotUTF8WithSoundRows(t *testing.T) {
 	var wrong error
 	if len(result.Files) == 1 && result.Files[0].Rows == 2 {
 		wrong = errors.New("the sound row is now in a file that DuckDB and polars refuse")
+	}
+	known.Bug(t, wrong)
+}
+
+// Describe gives a file the digest that the fourth release's put does.
+func TestKnownBugTheFourthReleasesMinusOneHasTheDigestOfAnUnsignedNumber(t *testing.T) {
+	unsigned, negative := fileOf(t, withNote[uint32]{K: 1, Note: new(uint32(1<<32 - 1))}), fileOf(t, withNote[int64]{K: 1, Note: new(int64(-1))})
+	describe := func(table *tampv1.TableSpec, file []byte) (*tampv1.File, *tampv1.TableSpec) {
+		described, wider, err := parquet.Describe(table, bytes.NewReader(file), int64(len(file)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return described, wider
+	}
+	original, table := describe(newTable("k").spec, unsigned)
+	_, table = describe(table, negative)
+	var wrong error
+	if replay, _ := describe(table, negative); replay.GetColumnDigest() == original.GetColumnDigest() {
+		wrong = errors.New("the catalog takes one for a replay of the other")
 	}
 	known.Bug(t, wrong)
 }

@@ -87,8 +87,9 @@ func (s *Schema) Admit(rows *Schema, mode Mode) (*Schema, error) {
 	}
 	out.Widened |= a.widened
 	if mode == Converted {
-		out.chosenIDs = s.withChosenIDs(rows, added)
+		out.chosenIDs = s.withChosenIDs(rows, out.Columns)
 	}
+	out.Noted = s.Noted && !s.gainsUnnotedIDs(rows, out.Columns, mode)
 	return &out, nil
 }
 

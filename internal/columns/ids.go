@@ -14,17 +14,40 @@ const maxNotedIDs = 1000
 // isDeclaration reports whether the schema of some rows is what a writer has made of its table's. It has then numbered every field.
 func (s *Schema) isDeclaration() bool { return len(s.SortBy) > 0 }
 
-// withChosenIDs returns the table's, with those that some new columns have brought.
-func (s *Schema) withChosenIDs(rows *Schema, added []*Field) map[string]int32 {
-	chosen := map[string]int32{}
-	maps.Copy(chosen, s.chosenIDs)
-	for _, c := range added {
+// walkNewIDs visits the fields with ids that the table lacks, among the columns that it is to have.
+func (s *Schema) walkNewIDs(columns []*Field, visit func(path string, id int32)) {
+	for i, c := range columns {
+		had := map[string]bool{}
+		if i < len(s.Columns) && s.Columns[i] == c {
+			continue
+		} else if i < len(s.Columns) {
+			s.Columns[i].Walk(func(path string, _ *Field) { had[path] = true })
+		}
 		c.Walk(func(path string, f *Field) {
-			if _, own := rows.chosenIDs[path]; (own || !rows.isDeclaration()) && f.ID != NoID && len(chosen) < maxNotedIDs {
-				chosen[path] = f.ID
+			if !had[path] && f.ID != NoID {
+				visit(path, f.ID)
 			}
 		})
 	}
+}
+
+// gainsUnnotedIDs reports whether new ids come from a file that is stored as it is, or from the fourth release's declaration.
+func (s *Schema) gainsUnnotedIDs(rows *Schema, columns []*Field, mode Mode) (gains bool) {
+	if rows.isDeclaration() && !rows.Noted || !rows.isDeclaration() && mode == Stored {
+		s.walkNewIDs(columns, func(string, int32) { gains = true })
+	}
+	return gains
+}
+
+// withChosenIDs returns the table's, with those that the rows' new fields have brought.
+func (s *Schema) withChosenIDs(rows *Schema, columns []*Field) map[string]int32 {
+	chosen := map[string]int32{}
+	maps.Copy(chosen, s.chosenIDs)
+	s.walkNewIDs(columns, func(path string, id int32) {
+		if _, own := rows.chosenIDs[path]; (own || !rows.isDeclaration()) && len(chosen) < maxNotedIDs {
+			chosen[path] = id
+		}
+	})
 	if len(chosen) == 0 {
 		return nil
 	}

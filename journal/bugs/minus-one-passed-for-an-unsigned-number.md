@@ -11,4 +11,7 @@ A table whose schema the fourth release has changed counts as widened. The first
 
 **Cost.** In such a table `tamp put` decodes its numbers of 64 bits once more. A sound replay with a small negative one, of a commit from before the widening or the upgrade, is told that Tamp cannot tell.
 
+**Still open.** A model found that the fourth release's `tamp put` still gives the digest. So does `parquet.Describe`, whose digest also serves to check a merge's outputs. A commit does not say which release made it, so the catalog could only doubt every replay in such a table
+(`TestKnownBugTheFourthReleasesMinusOneHasTheDigestOfAnUnsignedNumber`).
+
 **Tests.** `test_a_negative_number_is_no_replay_of_an_unsigned_one`, `test_nor_is_it_once_the_column_has_widened`.
