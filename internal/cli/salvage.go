@@ -85,7 +85,7 @@ func (c *salvageCmd) print(out *console, report *tampv1.SalvageReport) error {
 
 func printLostChanges(out *console, changes []*tampv1.LostChange) {
 	if len(changes) > 0 {
-		fmt.Fprintln(out.stdout, "A takeover has left out these changes, which no salvage repeats. Repeat those that are still wanted. --give-up forgets the others.")
+		fmt.Fprintln(out.stdout, "A takeover has left out these changes, which no salvage repeats. Repeat those that are still wanted, unless you have, and then forget the list with --give-up.")
 	}
 	for _, change := range changes {
 		if change.Table == "" {

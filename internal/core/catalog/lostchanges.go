@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -15,6 +16,9 @@ import (
 // Past this, the last change of a list stands for the rest.
 const maxChanges = 4096
 
+// It may take many requests.
+const anImport = "an import"
+
 var (
 	changes     = registerRecord[wire.Changes]("changes", nil)
 	moreChanges = &tampv1.LostChange{Description: "more changes, which there was no room to remember"}
@@ -24,6 +28,7 @@ var (
 type changeStamp struct {
 	table                                 TableID
 	revision, lastRemoval, importedRuns   uint64
+	schema                                string
 	openDeletions                         int
 	lastTable, settings, credentialsStamp uint64
 }
@@ -32,6 +37,7 @@ func (c *Catalog) stampFor(cmd *wire.Command) changeStamp {
 	s := changeStamp{table: c.TableOf(cmd), lastTable: c.lastTable, settings: c.Settings().GetRevision()}
 	if t := c.peek(s.table); t != nil {
 		s.revision, s.lastRemoval, s.importedRuns, s.openDeletions = t.revision, t.deletions.GetLastRequest(), t.importedRuns, len(t.deletions.GetOpen())
+		s.schema = t.spec.GetSchema()
 	}
 	if cmd.GetCreateCredential() != nil {
 		s.credentialsStamp = c.Credentials().GetStamp()
@@ -49,17 +55,49 @@ func (c *Catalog) applyAndRemember(cmd *wire.Command) *wire.Outcome {
 	if c.lastTable != before.lastTable {
 		c.noteNewTable(shown.Table)
 	}
-	if c.stampFor(cmd) != before {
-		c.rememberChange(shown)
+	if after := c.stampFor(cmd); after != before {
+		if cmd.GetAlterTable() != nil {
+			shown.Description += describeColumnDrops(before.schema, after.schema)
+		}
+		c.rememberChange(shown, isDescribedInFull(cmd))
 	}
 	return outcome
 }
 
-func (c *Catalog) rememberChange(shown *tampv1.LostChange) {
+// isDescribedInFull reports whether any change with the same words is a repeat of this one.
+func isDescribedInFull(cmd *wire.Command) bool {
+	if settings := cmd.GetConfigure().GetSettings(); settings != nil {
+		return settings.Store == nil && settings.Blocked == nil && settings.BalancerPaused == nil
+	}
+	if alter := cmd.GetAlterTable(); alter != nil {
+		plain := &tampv1.AlterTableRequest{Drop: alter.Drop, Remove: alter.Remove, MergingPaused: alter.MergingPaused, DeletingPaused: alter.DeletingPaused}
+		return describeAlter(alter) == describeAlter(plain)
+	}
+	if d := cmd.GetDeleteRows().GetDeletion(); d != nil {
+		return d.Description != "" && !strings.HasSuffix(d.Description, "...")
+	}
+	return cmd.GetDropTable() != nil
+}
+
+func describeColumnDrops(before, after string) string {
+	var schemas [2]struct {
+		Dropped []string `json:"dropped"`
+	}
+	if strings.Contains(after, `"dropped"`) {
+		// A door has written them.
+		_, _ = json.Unmarshal([]byte(before), &schemas[0]), json.Unmarshal([]byte(after), &schemas[1])
+	}
+	if dropped := without(schemas[1].Dropped, schemas[0].Dropped); len(dropped) > 0 {
+		return fmt.Sprintf(", which dropped %.200q", strings.Join(dropped, ", "))
+	}
+	return ""
+}
+
+func (c *Catalog) rememberChange(shown *tampv1.LostChange, inFull bool) {
 	had := changes.get(c)
 	number := had.GetLineage().GetLast() + 1
 	next := &wire.Changes{Lineage: c.extended(had.GetLineage(), number, shown.Table+shown.Description), Unsettled: had.GetUnsettled(), Lost: had.GetLost()}
-	if i := slices.IndexFunc(next.Lost, func(lost *tampv1.LostChange) bool { return sameChange(lost, shown) }); i >= 0 {
+	if i := slices.IndexFunc(next.Lost, func(lost *tampv1.LostChange) bool { return sameChange(lost, shown) }); i >= 0 && inFull {
 		next.Lost = slices.Concat(next.Lost[:i], next.Lost[i+1:])
 	}
 	if len(next.Unsettled) == maxChanges {
@@ -97,7 +135,8 @@ func (c *Catalog) inheritChanges(local *Catalog) {
 			lost = append(lost, change.Shown)
 		}
 	}
-	if lost = slices.CompactFunc(lost, sameChange); len(lost) > maxChanges {
+	oneImport := func(a, b *tampv1.LostChange) bool { return sameChange(a, b) && a.Description == anImport }
+	if lost = slices.CompactFunc(lost, oneImport); len(lost) > maxChanges {
 		lost = append(lost[:maxChanges-1], moreChanges)
 	}
 	if len(lost) > 0 {
@@ -136,7 +175,7 @@ func (c *Catalog) describeChange(cmd *wire.Command) *tampv1.LostChange {
 	case *wire.Command_DropTable:
 		text = "its drop"
 	case *wire.Command_Import:
-		if text = "an import"; op.Import.GetUndo() {
+		if text = anImport; op.Import.GetUndo() {
 			text = "the undoing of its imports"
 		}
 	case *wire.Command_CancelDeletion:

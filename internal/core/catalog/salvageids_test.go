@@ -86,3 +86,19 @@ func TestASalvageNamesEachLostChangeUntilItIsRepeatedOrGivenUp(t *testing.T) {
 	want(true, all[1:]...)
 	want(false)
 }
+
+func TestALostChangeIsNotTakenForAnotherWithTheSameWords(t *testing.T) {
+	t.Parallel()
+	loser := &backedUp{Catalog: New(0, 1, newBackedUp().Settings())}
+	loser.do(loser.coldStart(1))
+	loser.act(t, "make")
+	head := loser.fork(t)
+	head.do(head.coldStart(2))
+	applyLines(t, loser.Catalog, `alter_table {table: "t" format_options: "one"}`)
+	applyLines(t, loser.Catalog, `alter_table {table: "t" format_options: "two"}`)
+	head.inherit(loser.Catalog)
+	applyLines(t, head.Catalog, `alter_table {table: "t" format_options: "three"}`)
+	if lost := head.lostChanges(nil, false); len(lost) != 2 {
+		t.Errorf("the lost changes are %v", lost)
+	}
+}
