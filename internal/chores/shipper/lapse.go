@@ -26,6 +26,11 @@ func (l *firstLooker) lookAfterLapse(ctx context.Context) (time.Duration, error)
 
 // findNoSuccessor gives a waiting if it has found another history.
 func (l *firstLooker) findNoSuccessor(ctx context.Context) error {
+	if l.cfg.StoreIsNotLeft != nil {
+		if err := l.cfg.StoreIsNotLeft(ctx); err != nil {
+			return err
+		}
+	}
 	v, err := l.view(ctx)
 	if err != nil {
 		return err

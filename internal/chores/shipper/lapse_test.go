@@ -90,3 +90,22 @@ func TestMembersThatArePausedInTurnNeverWaitForTheStore(t *testing.T) {
 		time.Sleep(time.Minute)
 	})
 }
+
+func TestAClusterThatWasPausedThroughARestoreInAnotherStoreHeedsItsNote(t *testing.T) {
+	withASecondStore(t, func(c onebox.Table, next *onebox.Store) {
+		upload := c.Upload(c.Do(c.BeginIngest()), 1)
+		time.Sleep(aWhile)
+		eachMember(c, c.Crash)
+		time.Sleep(time.Second)
+		next.Mount(c.Store.Copy())
+		c.Restore(fmt.Sprintf("%016x-latest", c.Genesis.GetClusterId()), &tampv1.TakeoverRequest{MovedTo: "http://new.invalid", OldStoreGone: true})
+		time.Sleep(aWhile)
+		eachMember(c, c.Resume)
+		for range 3 {
+			if acknowledges(c, upload) {
+				c.T.Fatal("it acknowledged a commit")
+			}
+			time.Sleep(time.Minute)
+		}
+	})
+}
