@@ -200,6 +200,11 @@ func (r *registrar) complete(ctx context.Context, v view, h *wire.BackupHold, pa
 	if err != nil {
 		return err
 	}
+	// A whole move may have passed while the parts were asked for.
+	var now view
+	if err := r.shard.Inspect(ctx, r.into(&now)); err != nil || !now.store.SameObjects(v.store) {
+		return err
+	}
 	if !in.whole && !h.Epoch {
 		return r.fail(ctx, h, errors.New("it went from the store just as it was finished"))
 	}
