@@ -19,3 +19,9 @@ A first version let any message end a lapse. But after a pause the sockets still
 **Cost.** Two listings for each shard after a restart of all members. If the store is down then, up to 5 s of waiting, or 20 s if it hangs. If shard 0 is down, the others wait 7 s. Faults of a minority cost nothing.
 
 **Tests.** `TestAClusterThatWasPausedThroughARestoreAnswersNothingOnceItResumes`, and the others in `lapse_test.go`.
+
+## What its tester found
+
+- The look ignored the note of a recovery in another store, so a paused cluster served on (`TestAClusterThatWasPausedThroughARestoreInAnotherStoreHeedsItsNote`).
+- The 20 s began again with each leader, so handovers made it 31 s. Every replica now counts them (`TestAChangeOfLeaderDoesNotProlongTheWaitForAStoreThatHangs`).
+- The simulator skipped a quarantine by a jump of the clock every 100 ms. Each jump is a pause, so no look ever counted. It now lets the look end first.

@@ -109,3 +109,20 @@ func TestAClusterThatWasPausedThroughARestoreInAnotherStoreHeedsItsNote(t *testi
 		}
 	})
 }
+
+func TestAChangeOfLeaderDoesNotProlongTheWaitForAStoreThatHangs(t *testing.T) {
+	inCluster(t, threeMembers, func(c onebox.Table) {
+		eachMember(c, c.Crash)
+		time.Sleep(aWhile)
+		c.Store.Before(takes(time.Minute))
+		eachMember(c, c.Resume)
+		time.Sleep(12 * time.Second)
+		c.Crash(c.Leader(c.Shard))
+		time.Sleep(11 * time.Second)
+		if c.Ask(c.BeginIngest()).GetLease() == nil {
+			c.T.Error("it still serves nothing")
+		}
+		c.Store.Before(nil)
+		time.Sleep(time.Minute)
+	})
+}

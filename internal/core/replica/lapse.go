@@ -29,6 +29,8 @@ type lapse struct {
 	term         uint64
 	// When the replica last ran and knew of a leader.
 	ledAt time.Duration
+	// For how long it has done so since it lapsed.
+	led time.Duration
 }
 
 // Lapse returns the number of the present one, or 0.
@@ -36,9 +38,11 @@ func (r *Replica) Lapse(now time.Duration) uint64 {
 	l := &r.lapse
 	if r.cfg.Lapses && now-l.ledAt > lapseAfter {
 		if !l.lasts {
-			l.term = r.log.term
+			l.term, l.led = r.log.term, 0
 		}
 		l.number, l.lasts, l.backlogUntil = l.number+1, true, now+backlogTime
+	} else if l.lasts && r.election.leader != raft.None {
+		l.led += max(0, now-l.ledAt)
 	}
 	if r.election.leader != raft.None {
 		l.ledAt = max(l.ledAt, now)
@@ -48,6 +52,9 @@ func (r *Replica) Lapse(now time.Duration) uint64 {
 	}
 	return l.number
 }
+
+// LapsedFor returns how long the group has been running since this replica lapsed, under whichever leaders.
+func (r *Replica) LapsedFor() time.Duration { return r.lapse.led }
 
 // EndLapse does nothing if another has begun since.
 func (r *Replica) EndLapse(number uint64) { r.lapse.lasts = r.lapse.lasts && number != r.lapse.number }

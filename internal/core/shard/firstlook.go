@@ -27,13 +27,7 @@ func (l *leader) mustLook() bool { return l.replica.Lapse(l.now) != 0 || l.mayBe
 // reviewLapse has the shipper look at the store after one, and ends it once that is done or needless.
 func (l *leader) reviewLapse() {
 	lapse := l.replica.Lapse(l.now)
-	if l.lapse == 0 {
-		l.lapseFoundAt = l.now
-	} else if lapse != l.lapse {
-		l.lapseFoundAt += l.now - l.began // The wait goes on from where a further pause stopped it.
-	}
-	l.lapse = lapse
-	if chain := l.catalog.Chain(); lapse != 0 && (l.outbox.LookedAfter == lapse || l.now-l.lapseFoundAt >= lapsePatience || chain.GetNamed() == 0 || !chain.MayRead() || l.mayBeStale()) {
+	if chain := l.catalog.Chain(); lapse != 0 && (l.outbox.LookedAfter == lapse || l.replica.LapsedFor() >= lapsePatience || chain.GetNamed() == 0 || !chain.MayRead() || l.mayBeStale()) {
 		l.replica.EndLapse(lapse)
 	}
 	l.outbox.Lapse = l.replica.Lapse(l.now)
