@@ -80,7 +80,7 @@ func (s *search) checkGap(ctx context.Context, before Name, link *wire.LinkHeade
 		err = s.checkIdle(ctx, previous, timeMs)
 	}
 	if err == nil && !restored || errors.Is(err, ErrOutOfReach) {
-		return fmt.Errorf("%w: it has none between %s and %s", ErrOutOfReach, showTime(previous.GetTimeMs()), showTime(link.GetTimeMs()))
+		return fmt.Errorf("%w: it has none between %s and %s, so ask for the first of those if nothing changed after it", ErrOutOfReach, showTime(previous.GetTimeMs()), showTime(link.GetTimeMs()))
 	}
 	return err
 }

@@ -68,7 +68,7 @@ func TestATimeJustBeforeTheLossIsRefusedUnlessEveryShardIsKnownToHaveSavedIt(t *
 		must(e.T, chores.Settle(e.T.Context(), e, 0))
 		e.cutPower()
 		wantRefusal(e.T, e.restore(e.at(then.Add(time.Second))), "may have had commits")
-		wantRefusal(e.T, e.restore(e.at(then)), "unless you add --give-up-commits")
+		wantRefusal(e.T, e.restore(e.at(then)), "--give-up-commits takes it for idle")
 		must(e.T, e.takeOver(&tampv1.TakeoverRequest{GiveUpCommits: true}))
 		e.wantTables(saved)
 	})

@@ -211,7 +211,8 @@ func (p *plan) refuseLateTime() error {
 			break
 		}
 		if endMs = min(endMs, first.chain.WholeUntil(s.head.Header)); why == "" && endMs < min(p.point.atMs, lastMs) {
-			why = fmt.Sprintf("shard %d may have had commits that it could not save, so unless you add --give-up-commits, ", s.shard)
+			why = fmt.Sprintf("shard %d may have had commits that it could not save, or have been idle. --give-up-commits takes it for idle, and loses nothing that the store has. "+
+				"Without that, ", s.shard)
 		}
 	}
 	if p.point.atMs <= endMs {

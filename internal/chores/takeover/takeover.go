@@ -98,6 +98,9 @@ func (p *plan) run(ctx context.Context, report *tampv1.TakeoverReport) error {
 		err := chores.Each(p.Env, len(p.shards), len(p.shards), func(i int) error { return p.halt(ctx, p.shards[i]) })
 		if err == nil && mayGainFiles { // Those are only in the store that it is leaving.
 			err = p.survey(ctx, nil)
+			if refusal, refused := errors.AsType[Refusal](err); refused {
+				err = "the cluster has stopped serving until a takeover succeeds: " + refusal
+			}
 		}
 		if err == nil {
 			err = p.eachLoad(p.shards, func(s *shardPlan) error { return p.take(ctx, s) })

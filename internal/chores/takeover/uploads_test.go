@@ -84,6 +84,7 @@ func TestATakeoverInACopyOfTheBucketLooksForTheFilesThatCameBeforeItStoppedWrite
 		o.Cluster = heckler{e, 1, sync.OnceFunc(func() { e.acknowledged = e.acknowledged.with(e.tableIn(1).Name, e.tableIn(1).Ingest(1)...) })}
 		_, err := o.Takeover(e.T.Context(), req)
 		wantRefusal(e.T, err, "--allow-missing")
+		wantRefusal(e.T, err, "stopped serving")
 		e.other.Mount(e.old.Copy())
 		must(e.T, e.takeOver(req))
 		e.wantOneOf(e.acknowledged)
