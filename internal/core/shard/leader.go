@@ -44,10 +44,7 @@ type leader struct {
 	claims   []request
 	early    []withheld    // They await the first look.
 	staleFor time.Duration // How long this leader has awaited it.
-	// The lapse that it last found its replica in, and when.
-	lapse        uint64
-	lapseFoundAt time.Duration
-	offers       []*wire.Offer // The latest.
+	offers   []*wire.Offer // The latest.
 	// cutAllowed lasts from AllowCut until all that waited is in entries.
 	cutAllowed bool
 	// The next entry is logged even if it is empty.
