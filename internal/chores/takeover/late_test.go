@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -91,5 +92,21 @@ func TestHalfARestoreIsUndoneThoughAShardHadMoreToSave(t *testing.T) {
 			e.T.Error("the restore was not left half done")
 		}
 		e.wantTables(saved)
+	})
+}
+
+func TestKnownBugBelowLevel4ATimeAtWhichAShardWasIdleNeedsConsent(t *testing.T) {
+	inCluster(t, onebox.Options{Shards: 2, Level: 3}, func(c onebox.Table) {
+		files := c.Ingest(1)
+		time.Sleep(aMoment)
+		then := time.Now()
+		time.Sleep(aMoment)
+		c.Stop()
+		restored := c.BeginRestore(fmt.Sprintf("%016x-at-%d", c.Genesis.GetClusterId(), then.UnixMilli()))
+		_, refusal := restored.Operator().Takeover(c.T.Context(), consent)
+		known.Bug(c.T, refusal)
+		wantRefusal(c.T, refusal, "--give-up-commits takes it for idle")
+		restored.TakeOver(&tampv1.TakeoverRequest{GiveUpCommits: true})
+		wantLive(restored.Table(c.Name), files...)
 	})
 }
