@@ -17,6 +17,7 @@ import (
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format/parquet"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/iceberg/manifests"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
@@ -179,8 +180,14 @@ func (s *Server) convert(ctx context.Context, ingest *client.Ingest, lease *tamp
 			return err
 		})
 	}
-	err = group.Wait()
-	return slices.Concat(runs...), err
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	result := &tampv1.CommitRequest{Token: ingest.GetToken(), Runs: slices.Concat(runs...)}
+	if err := rules.CheckCommit(result); err != nil {
+		return nil, fmt.Errorf("%w, since one commit cannot have its files: %w", manifests.ErrRefused, err)
+	}
+	return result.Runs, nil
 }
 
 func convertFile(ctx context.Context, bucket manifests.Bucket, task *worker.Task, file *tampv1.File, name string) ([]*tampv1.Run, error) {

@@ -17,7 +17,8 @@ and past 128 MiB throttles a plain call before reading it. The others then finis
 **Several clients** could still pass the node's limit together: ten with 100 such calls each lost three connections. So the node also adds up what all have announced, and past 160 MiB throttles each connection's second large call.
 The first is always let in, or a sender that announces and never sends could shut out all the others.
 
-**What is left.** Hundreds of connections with one large call each, or sessions, can still pass the limit.
+**What is left.** Hundreds of connections with one large call each, or sessions, can still pass the limit. nginx gives each call its own connection: of 500 calls of 1 MiB through it, 17 got a 502. The Go client had none fail.
+On a real node with no proxy, ten clients with 100 such calls each lost no connection.
 
 **Test.** `TestLargePlainCallsWaitInTheClient`, `TestABurstOfLargeCallsKeepsItsConnection`, `TestEveryCallOfAPlainGRPCClientsBurstEnds`, `TestBurstsOfSeveralClientsKeepTheirConnections`.
 

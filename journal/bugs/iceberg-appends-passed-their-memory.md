@@ -12,4 +12,4 @@ One later run in three still took 2,350 MiB, since the heap could double before 
 
 **Cost.** A file with larger pages is refused, with the memory that it needs.
 
-**Test.** `TestASortReservesMemoryForItsPages`.
+**Test.** `TestASortReservesMemoryForItsPages`, `TestACatalogCollectsGarbageWithinTwiceItsBudgets`.

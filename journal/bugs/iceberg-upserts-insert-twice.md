@@ -14,4 +14,12 @@
 The first breaks the promise that appends never conflict, and pyiceberg does not retry. The trial counted merges as changes too, but a steady writer's commits would conflict anyway.
 The second breaks Iceberg's rule that `main` is the current snapshot, fails a lone writer's upserts, and does nothing for a program's own "insert unless present". A setting for each table would leave the default as it is.
 
+**No fix keeps the promise.** Take two writers that load one version and append one row each. If they mean plain appends, both must commit. If each first scanned the table, one must fail.
+A scan reads only the store, so the catalog gets the same requests in both cases, and must give the same answers. These further ways were weighed by reading, and not built:
+
+| Way | Why not |
+| --- | --- |
+| Hold an append to its parent only for engines that retry | Their retry puts the same rows on the new parent, with no new scan. So the row is still inserted twice, as on any Iceberg table. |
+| Refuse only a stale append that shares a value with a newer row | The columns of the join are not in the request. Any guess refuses some sound appends, by chance. |
+
 **Test.** `test_known_bug_two_upserts_that_match_no_row_insert_twice` is expected to fail.

@@ -124,6 +124,17 @@ def test_a_refused_append_leaves_no_column(name: str, cause: str) -> None:
     assert table.refresh().schema().column_names == EVENTS.names
 
 
+def test_an_append_beyond_a_commits_limits_leaves_no_column(name: str) -> None:
+    publish(name, EVENTS, sort_by=["tenant"], window_by="at", window_length=7 * HOUR)
+    table = catalog().load_table(("default", name))
+    transaction = table.transaction()
+    transaction.update_schema().add_column("n", LongType()).commit()
+    transaction.append(events(0, ["a" * 4000], [START + 7 * n * HOUR for n in range(400)]))
+    with pytest.raises(BadRequestError, match="bytes"):
+        transaction.commit_transaction()
+    assert table.refresh().schema().column_names == EVENTS.names
+
+
 def test_every_type_is_created_and_written(name: str) -> None:
     cases = LEAVES | NESTED
     rows = pa.table({"id": [3, 1, 2, 0]} | {case: pa.array(values, kind) for case, (kind, values) in cases.items()})
