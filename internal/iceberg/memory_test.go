@@ -36,5 +36,7 @@ func TestACatalogCollectsGarbageWithinTwiceItsBudgets(t *testing.T) {
 		t.Errorf("its heap may grow to %d MiB", limit>>20)
 	}
 	stop()
-	<-ended
+	if err := <-ended; err != nil {
+		t.Error(err)
+	}
 }

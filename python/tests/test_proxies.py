@@ -5,6 +5,7 @@
 import datetime as dt
 import http.client
 import http.server
+import inspect
 import os
 import ssl
 import threading
@@ -120,7 +121,7 @@ def test_nor_any_other_call(client, proxy, table, acted):
     rows = ROWS.append_column("at", pa.array([dt.datetime.now(dt.UTC)]))
     for number, fault in enumerate([None, (200, b"{}"), *FAULTS[2::7]]):
         name, proxy.rule = f"{table}-{number}", each_first_try(fault, acted)
-        proxy.client.create_table(name, schema, sort_by=["k"], window_by="at", window_length=hour)
+        proxy.client.create_table(name, schema, sort_by=["k", "at"], window_by="at", window_length=hour)
         proxy.client.drop_columns(name, ["spare"])
         proxy.client.choose_bounds(name, ["v"])
         proxy.client.join_windows(name, {day: 2 * day})
@@ -129,6 +130,16 @@ def test_nor_any_other_call(client, proxy, table, acted):
         proxy.client.delete_rows(name, tamp.column("k") == 2).cancel()
         assert len(proxy.client.deletions(name)) == 1
         assert rows_in(client, name) == rows.to_pylist()
+        proxy.client.flush([tamp.Append(name, rows)])
+        proxy.client.downsample(name, after=9 * day, step=hour, columns={"v": "last"})
+        assert rows_in(client, name) == 2 * rows.to_pylist()
+
+
+def test_those_are_all_the_calls():
+    tests = inspect.getsource(test_no_answer_of_a_proxy_ends_an_append_or_a_read)
+    tests += inspect.getsource(test_nor_any_other_call)
+    left_out = [name for name in dir(tamp.Client) if name[0] != "_" and f"proxy.client.{name}(" not in tests]
+    assert left_out == ["close"]
 
 
 def test_a_pin_is_renewed_after_a_proxys_error(client, proxy, table):

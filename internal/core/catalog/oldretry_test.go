@@ -23,7 +23,8 @@ func TestKnownBugARetryAfterTheVerdictMemoryDoesNotLearnItsOutcome(t *testing.T)
 	if first := send(); first != tampv1.VerdictKind_VERDICT_KIND_COMMITTED {
 		t.Fatal(first)
 	}
-	churn(t, c, 2*verdictsPerPage)
+	churn(t, c, 3000)
+	emptyTable(c)
 	c.Apply(&wire.Entry{TimeMs: c.timeMs + 11_000})
 	var wrong error
 	if retry := send(); retry == tampv1.VerdictKind_VERDICT_KIND_TOO_OLD {

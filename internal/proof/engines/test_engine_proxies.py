@@ -124,5 +124,8 @@ def test_no_answer_of_a_proxy_behind_the_catalog_ends_a_call(name: str) -> None:
         loaded = proxied.load_table(identifier)
         scan = loaded.scan(snapshot_id=loaded.current_snapshot().snapshot_id)
         assert scan.to_arrow().to_pylist() == [{"id": number, f"c{number}": number}]
+        path = f"{address}/v1/namespaces/{name}/tables/{number}"
+        assert requests.post(path + "/metrics", json={}).ok and requests.delete(path + "/plan/any").ok
+    assert len(requests.get(address + "/v1/config").json()["endpoints"]) == 12, "make the new call above too"
     requests.get(address + "/repeat").raise_for_status()
     assert [ids_of(f"{name}/{number}") for number in numbers] == [[number] for number in numbers]
