@@ -99,3 +99,5 @@ This one is not unknowable, since the image's next listing shows the seal. The s
 Only the sweep of an upload by the history that leased it, after another has acknowledged it, and only while the head in that store lacks its rows.
 A rollback must also have taken those rows from the chain that they were written in, or the other store's head must have them after a fork.
 Nor may the shard have had a warning since the upload: a rival, a move of its own with no seal, or a rollback of a link that it or its shard 0 had settled.
+
+Seed 301130098 of `TestDisasters` failed at b811b098 because a store was left with no seal. By its trace, the takeover that left it did owe it a note, which is allowed. But an image of that history settled the link, and the checker asked only whether the writer itself had taken over.

@@ -126,3 +126,20 @@ func TestAChangeOfLeaderDoesNotProlongTheWaitForAStoreThatHangs(t *testing.T) {
 		time.Sleep(time.Minute)
 	})
 }
+
+func TestFurtherPausesNeitherProlongNorShortenTheWaitForAStoreThatHangs(t *testing.T) {
+	inCluster(t, onebox.Options{}, func(c onebox.Table) {
+		c.Store.Before(takes(10 * time.Minute))
+		for _, serves := range []bool{false, false, true} {
+			eachMember(c, c.Crash)
+			time.Sleep(time.Minute)
+			eachMember(c, c.Resume)
+			time.Sleep(7 * time.Second)
+			if served := c.Ask(c.BeginIngest()).GetLease() != nil; served != serves {
+				c.T.Errorf("does it serve? %t, want %t", served, serves)
+			}
+		}
+		c.Store.Before(nil)
+		time.Sleep(10 * time.Minute)
+	})
+}
