@@ -18,9 +18,14 @@ func TestWithAShardDownAClientLeavesOnlyADoorThatReachesFewer(t *testing.T) {
 			answered := func() *scripted.Node {
 				commit := start(func() (*tampv1.Verdict, error) { return c.Commit(t.Context(), &tampv1.CommitRequest{}) })
 				frame := cluster.Expect("commit")
-				frame.Answer(scripted.Verdict(committed))
+				var last *scripted.Node
+				// A client that moves before it has the answer sends the call again.
+				for sent := true; sent; frame, sent = cluster.Within(time.Nanosecond) {
+					frame.Answer(scripted.Verdict(committed))
+					last = frame.Node
+				}
 				must(t, commit)
-				return frame.Node
+				return last
 			}
 			door := answered()
 			for _, n := range cluster.Nodes {

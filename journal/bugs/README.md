@@ -366,7 +366,7 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 - [The balancer took Go's collector for a shortage of CPU](balancer-flaps-beside-a-large-heap.md)
 - [The balancer undid a starved leader's handover](balancer-undid-a-starved-handover.md)
 - [The checker and the simulator excused more than the promises do](checks-that-excused-too-much.md)
-- [The checker calls a start late behind an attempt that nobody heard of (open)](the-checker-misses-an-attempt-that-nobody-heard-of.md)
+- [The checker calls a start late behind an attempt that nobody heard of](the-checker-misses-an-attempt-that-nobody-heard-of.md)
 - [The checker forgot that runs do not age while their shard is down](checker-forgot-that-ageing-stops.md)
 - [The checker missed the removal of a file that had moved](checker-missed-the-removal-of-a-moved-file.md)
 - [The checker wanted a new version for an erasure of nothing](checker-wanted-a-version-for-erasing-nothing.md)
@@ -598,11 +598,44 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 - [Memory that no limit counted](memory-that-no-limit-counted.md)
 - [A negative number passed for the replay of an unsigned one (partly open)](minus-one-passed-for-an-unsigned-number.md)
 - [A series of partitions was paired with a sorted frame's rows by place](partitions-were-paired-by-place.md)
-- [pyiceberg's `!=` passes files that lack the column (open)](pyicebergs-not-equal-passes-missing-columns.md)
+- [pyiceberg's `!=` passed files that lack the column](pyicebergs-not-equal-passes-missing-columns.md)
 - [A repair overwrote a sound file, and a restore passed a damaged one](repairs-and-restores-trusted-a-checksum.md)
 - [Retries filled a leader that awaited its first look](retries-filled-a-leader-before-its-first-look.md)
 - [A takeover in another store forgot the uploads of a salvage](takeovers-forgot-the-uploads-of-a-salvage.md)
 - [The dashboard showed failures as progress, and dead workers as busy](the-dashboard-misled.md)
 - [Tidying undid a deletion's cuts, so it never ended (fixed)](tidying-undid-a-deletions-cuts.md)
 - [Three commands forgot what another cluster may have done](what-another-cluster-did-to-a-table.md)
-- [A salvage takes another table's drop for its own (open)](a-salvage-takes-another-tables-drop-for-its-own.md)
+- [A salvage takes another table's drop for its own](a-salvage-takes-another-tables-drop-for-its-own.md)
+- [A backlog of garbage queued the same heirs again and again](a-backlog-of-garbage-queued-the-same-heirs.md)
+- [A backup was judged in a store that had been left](a-backup-was-judged-in-the-old-store.md)
+- [A repair in a clone overwrote its parent's file](a-clones-repair-overwrote-its-parents-file.md)
+- [A file that came back got no stand-in](a-file-that-came-back-got-no-stand-in.md)
+- [A union that was made by hand forgot a long filter](a-hand-made-union-forgot-a-long-filter.md)
+- [A cluster that was paused or stopped answered before it had looked](a-paused-cluster-answered-before-it-looked.md)
+- [A pressed table lost its timer for quiet](a-pressed-table-lost-its-timer-for-quiet.md)
+- [A release of imported files made a deletion "erased" too soon](a-release-made-a-deletion-erased.md)
+- [A deletion or a drop from inside a window left its rows](a-removal-from-inside-a-window-left-rows.md)
+- [A table's restore missed a deletion that was made while it copied](a-restore-missed-a-deletion-during-its-copy.md)
+- [A table that a restore brought back passed for an earlier one](a-revived-table-passed-for-an-earlier-one.md)
+- [A salvage said nothing of the changes that were no ingests](a-salvage-said-nothing-of-lost-changes.md)
+- [A short disk, or a copy, lost the log that the store lacked](a-short-disk-or-a-copy-lost-the-unshipped-log.md)
+- [A takeover missed the files of its last moment](a-takeover-missed-the-files-of-its-last-moment.md)
+- [A takeover, a salvage, an override and an init were reported as not done](a-takeover-was-reported-as-needless.md)
+- [A test answered only the door that its client had left](a-test-answered-only-the-door-that-its-client-had-left.md)
+- [A trimmed chain stopped a rebuild](a-trimmed-chain-stopped-a-rebuild.md)
+- [A worker killed a process group by a stale id](a-worker-killed-a-group-by-a-stale-id.md)
+- [An import took decimals that filters miss](an-import-took-decimals-that-filters-miss.md)
+- [A retry after the verdict memory does not learn its outcome (open)](an-old-retry-does-not-learn-its-outcome.md)
+- [The undo of an import discarded an open deletion](an-undo-discarded-a-deletion.md)
+- [A deletion was "erased" across a copy that level 3 had forgotten](erased-across-a-forgotten-copy.md)
+- [Giving up commits undid revocations and exports that the store still had](giving-up-commits-undid-revocations.md)
+- [Giving up took writes that only waited for others](giving-up-took-writes-that-only-waited.md)
+- [An engine's append that no commit could hold was called unknown, and kept its column](iceberg-append-too-large-was-called-unknown.md)
+- [A file's bounds hid floats of 32 bits from pyiceberg](iceberg-bounds-hid-floats.md)
+- [A creation's later partitions and order were acknowledged and ignored](iceberg-creation-ignored-its-later-layout.md)
+- [Engines could not append to a column named like `user-id`](iceberg-respelled-names-were-refused.md)
+- [Old disks refused a good credential for good](old-disks-refused-a-good-credential.md)
+- [A page's header took a gigabyte](parquet-page-header-took-a-gigabyte.md)
+- [Removing uploads deleted objects that only looked like one](removing-uploads-went-by-names.md)
+- [The simulator compared two forms of one snapshot](the-simulator-compared-two-forms-of-one-snapshot.md)
+- [The simulator looked for erased files in a store that was lost](the-simulator-looked-for-erased-files-in-a-lost-store.md)
