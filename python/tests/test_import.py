@@ -255,6 +255,15 @@ def test_a_deleted_value_leaves_a_dictionary_that_no_arrow_schema_tells_of(
         assert b"mia@" not in file.read()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ordered categories are part of a column's type")
+def test_known_bug_a_deleted_value_stays_among_ordered_categories(client: tamp.Client, table: str) -> None:
+    rows = pa.table({"k": [1, 2], "user": pa.DictionaryArray.from_arrays([0, 1], ["ann@", "mia@"], ordered=True)})
+    client.create_table(table, rows.schema, sort_by=["k"])
+    client.append(table, rows)
+    client.delete_rows(table, tamp.column("k") == 2).wait(120)
+    assert b"mia@" not in stored_bytes(client, table)
+
+
 def test_a_deletion_says_that_ordered_categories_stay_until_they_are_dropped(client: tamp.Client, table: str) -> None:
     rows = pa.table({"k": [1, 2], "user": pa.DictionaryArray.from_arrays([0, 1], ["ann@", "mia@"], ordered=True)})
     client.create_table(table, rows.schema, sort_by=["k"])
