@@ -16,7 +16,8 @@ An override used to be the same case. It no longer is, since it goes on from a c
 | Copy F aside first | The copy is in the store that is swapped away. |
 | Hold F's bytes, check after R, and put them back | It reads all garbage, a crash still loses F, and readers miss it meanwhile. |
 | Sign R so that it expires soon | A swap needs no least time. |
-| Rewrite F in place with the same bytes, then delete that version or time | This would tell S apart. But it copies all garbage, and needs versioning or a directory bucket. |
+| In a bucket with versions, rewrite F and delete the new version | The first version then still takes its room. The request that removes it names an id which S has too, so that request is R. |
+| Rewrite F with the same bytes, and delete it if its time is the new one | This would tell S apart. But only directory buckets take that condition, and their listings are in no order, which a chain cannot use. |
 
 The last row is why the proof says that F is never rewritten: in an ordinary bucket only the ETag is a condition, and other bytes would already destroy F.
 
