@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -111,25 +113,72 @@ func TestANodeWaitsForRoomForACopy(t *testing.T) {
 	c.checkFiles(n, 1)
 }
 
-func TestAnOverrideGoesOnFromTheLongestLogThoughItsCatalogIsDamaged(t *testing.T) {
-	c := emptyCluster(t, 3, 1, 3).found()
+// damageLongestLog leaves two members after a power cut. With saved, the snapshot of the damaged one is past the other's log.
+func (c *testCluster) damageLongestLog(saved bool) (longest, shorter *testNode) {
 	c.needMarkers()
-	longest, shorter := c.nodes[0], c.nodes[1]
+	longest, shorter = c.nodes[0], c.nodes[1]
 	c.write(longest, 1)
 	c.importFiles(longest, 0)
 	c.saveImports(longest)
 	c.saveImports(shorter)
 	c.crash(shorter)
 	c.importFiles(longest, 1)
+	if saved {
+		c.saveImports(longest)
+	}
 	c.crash(c.nodes...)
 	for _, path := range c.pieces(longest) {
-		must(t, os.Remove(path))
+		must(c.t, os.Remove(path))
 	}
 	c.reboot(longest)
 	c.reboot(shorter)
 	c.start(longest, shorter)
+	return longest, shorter
+}
+
+func TestKnownBugAnOverrideFailsIfNothingReachesTheLongestLog(t *testing.T) {
+	c := threeNodes(t)
+	_, shorter := c.damageLongestLog(true)
+	c.checkWaits(shorter, c.nodes[2])
+	var wrong error
+	c.eventually("the override has its census", func() bool {
+		wrong = shorter.PreviewOverride(t.Context(), func(*catalog.Catalog) {})
+		return wrong == nil || strings.Contains(wrong.Error(), "read shard 0 from n1")
+	})
+	c.start(c.nodes[2])
+	c.checkFiles(shorter, 2)
+	known.Bug(t, wrong)
+}
+
+func TestAnOverrideGoesOnFromTheLongestLogThoughItsCatalogIsDamaged(t *testing.T) {
+	c := threeNodes(t)
+	longest, shorter := c.damageLongestLog(false)
 	c.eventually("an override is possible", func() bool { return shorter.PreviewOverride(t.Context(), func(*catalog.Catalog) {}) == nil })
 	must(t, shorter.Override(t.Context()))
 	c.checkFiles(shorter, 2)
 	c.checkFiles(longest, 2)
+}
+
+func TestKnownBugANodeExitsAfterOneFailedSync(t *testing.T) {
+	c := emptyCluster(t, 1, 1, 1)
+	n := c.nodes[0]
+	var failNext atomic.Bool
+	n.cfg.fs = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, "log/synced") && failNext.Swap(false) {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	c.found().write(n, 1)
+	var wrong error
+	failNext.Store(true)
+	outcomes, _ := c.submit(n, "after")
+	select {
+	case <-outcomes:
+	case wrong = <-n.Failed():
+		if !errors.Is(wrong, syscall.EIO) {
+			t.Fatal(wrong)
+		}
+	}
+	known.Bug(t, wrong)
 }

@@ -36,6 +36,14 @@ So a quiet table no longer waits for its turn among thousands. That costs a hash
 
 It does not cover a table that has changed in the last seconds, or what is no table's.
 
+## Sealing a busy table between entries (tried, and left out)
+
+Each entry ended by summing the version, revision, last position, flags and spec of the tables that it changed. The next entry or read checked the sum, and a table that failed was no longer read on that replica.
+That caught a flipped version, spec and flag in a busy table, also after a further entry. The catalog's and the planner's tests gave no false alarm.
+
+A test of restores did. The seal needs every change to follow `touch`, and a rewind clears a flag before it. That catalog serves no reads, but nothing enforces the order elsewhere, and the same slip in a command would stop a table's reads on every replica at once.
+The attempt was not finished. It needs the simulator to check the seal at each `touch`, over many seeds. It would still leave out totals, leases, and damage that is done while an entry applies.
+
 ## Why no check on the server can close it
 
 Take any such check, and the last step of it that reads the answer. The answer then still lies in that machine's memory, until it is written to the socket. A bit that flips there gives a client
