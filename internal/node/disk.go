@@ -107,6 +107,14 @@ func (h *shardHost) SaveSnapshot(file uint64, state io.WriterTo) {
 		start := time.Now()
 		size, err := h.save(file, state)
 		for err != nil && h.ctx.Err() == nil && !isUnreadable(err) && h.outlast("save a snapshot", err) {
+			if checkpoint, is := state.(*segment.Checkpoint); is && checkpoint.Annex != nil {
+				// A later state's annex may fit, since the store may have caught up.
+				h.mailbox.post(func(now time.Duration) {
+					h.shard.Replica().SnapshotFailed(now, file)
+					h.shard.Replica().SaveSnapshotSoon()
+				})
+				return
+			}
 			size, err = h.save(file, state)
 		}
 		if isUnreadable(err) { // The replica hears of the damage meanwhile, and is mended.

@@ -15,7 +15,7 @@ import (
 )
 
 // A snapshot's trail has the commits that the store lacks. If every replica's catalog is damaged, nothing else has them.
-// So a replica keeps it however short its disk is, and takes it along with a state that it copies.
+// So a replica keeps it however short its disk is, until it takes a donor's along with a state.
 
 func (h *shardHost) saveAnnex(file uint64, annex *segment.Annex) error {
 	if annex == nil {
@@ -35,7 +35,7 @@ func (h *shardHost) annexCopy(file uint64, place *wire.Snapshot, preface *wire.U
 		return h.saveAnnex(file, annex)
 	}
 	// A donor that has no trail, or cannot read it, ends its stream early. A stream that breaks gives another error.
-	if err := h.annexes.Receive(file, donatedTrail{h.node, donor}); !errors.Is(err, logstore.ErrCorrupt) {
+	if err := h.annexes.Receive(file, donatedTrail{h, donor}); !errors.Is(err, logstore.ErrCorrupt) {
 		return err
 	}
 	if preface != nil {
@@ -46,13 +46,14 @@ func (h *shardHost) annexCopy(file uint64, place *wire.Snapshot, preface *wire.U
 
 // A donatedTrail's failures are no fault of this node's disk.
 type donatedTrail struct {
-	node *Node
+	to   *shardHost
 	from io.Reader
 }
 
 func (d donatedTrail) Read(p []byte) (int, error) {
 	n, err := d.from.Read(p)
-	if n > 0 && !d.node.hasRoomToCopy() {
+	// The replica's own trail ends before the donor's log begins, so the one that is arriving has all of it.
+	if n > 0 && !d.to.node.hasRoomToCopy() && (d.to.annexes.GiveUpEarlier() != nil || !d.to.node.hasRoomToCopy()) {
 		n, err = 0, errNoRoomToCopy
 	}
 	if err != nil && !errors.Is(err, io.EOF) {

@@ -2,10 +2,16 @@ package node
 
 import (
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/quarrystone/tamp/internal/core/segment"
 	"github.com/quarrystone/tamp/internal/core/shard"
@@ -115,4 +121,50 @@ func TestADonorWhoseTrailIsDamagedStillGivesItsState(t *testing.T) {
 	}
 	c.replaceDisk(c.nodes[0])
 	c.write(c.nodes[0], 1)
+}
+
+func annexesOf(n *testNode) []string {
+	paths, _ := filepath.Glob(filepath.Join(n.cfg.DataDir, "shard-0", "*.annex"))
+	return paths
+}
+
+func TestADonorsTrailTakesTheRoomOfTheRecipientsOwn(t *testing.T) {
+	c, _ := inOutage(t)
+	c.needMarkers()
+	away := c.nodes[2]
+	c.crash(away)
+	c.lengthenTrail(c.nodes[0])
+	c.lengthenTrail(c.nodes[1])
+	c.crash(c.nodes...) // They forget the entries that were kept in memory for it.
+	own := annexesOf(away)
+	away.cfg.diskSpace = func() (size, free uint64) {
+		arriving, _ := filepath.Glob(filepath.Join(away.cfg.DataDir, "shard-0", "*.annex.partial"))
+		left := annexesOf(away)
+		if len(arriving) > 0 && len(slices.DeleteFunc(left, func(path string) bool { return !slices.Contains(own, path) })) > 1 {
+			return 1 << 40, 0
+		}
+		return 1 << 40, 1 << 39
+	}
+	c.start(c.nodes...)
+	c.checkTrail(away)
+}
+
+func TestAnAnnexThatDoesNotFitGivesWayToALaterOne(t *testing.T) {
+	c, _ := inOutage(t)
+	n := c.nodes[0]
+	c.crash(n)
+	var tooLarge atomic.Value
+	n.cfg.fs = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind != errorfs.OpFileWrite || !strings.Contains(op.Path, ".annex") {
+			return nil
+		}
+		if tooLarge.CompareAndSwap(nil, op.Path); tooLarge.Load() == op.Path {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	c.start(n)
+	c.check(n)
+	c.lengthenTrail(n)
+	c.checkTrail(n)
 }

@@ -13,3 +13,8 @@
 **Cost.** Writers and jobs wait for the store once the disks are short, where they used to go on. A member whose disk is much smaller than the others' fills it, and needs more room or an empty folder. A copy during an outage takes longer by the size of the trail, and needs room for it.
 
 **Tests.** `TestAShortDiskKeepsTheLogThatTheStoreLacks`, `TestACopyBringsTheLogThatTheStoreLacks`, `TestAShardIsRebuiltOnTheMemberThatItMovedToDuringAnOutage`, `TestADonorWhoseTrailIsDamagedStillGivesItsState`.
+
+## The fix kept a member from catching up
+
+A model found, on real processes, that a member which had been away for 20 s of an outage could not copy, though its disk was only 55% used. It needed room for its own trail and the donor's.
+It now gives up its own once the donor's is arriving and would not otherwise fit. The donor keeps the same entries meanwhile. `TestADonorsTrailTakesTheRoomOfTheRecipientsOwn`.

@@ -121,7 +121,24 @@ func (a *Annexes) Release(files ...uint64) error {
 		takeTrail(annexes, file)
 	}
 	for _, annex := range annexes {
-		err = errors.Join(err, unlessMissing(a.of.fs.Remove(a.named(annex.name).path)))
+		err = errors.Join(err, a.remove(annex))
+	}
+	return err
+}
+
+func (a *Annexes) remove(annex listedAnnex) error {
+	return unlessMissing(a.of.fs.Remove(a.named(annex.name).path))
+}
+
+// GiveUpEarlier frees the room of the annexes whose own snapshots have gone.
+func (a *Annexes) GiveUpEarlier() error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	annexes, err := a.list()
+	for file, annex := range annexes {
+		if !a.held[file] {
+			err = errors.Join(err, a.remove(annex))
+		}
 	}
 	return err
 }
