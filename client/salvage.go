@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -10,7 +11,7 @@ import (
 )
 
 // Salvage commits copies of the ingests that takeovers have left out. See docs/recovery.md. The report counts only what the last try did.
-// If that found nothing after a try that went unanswered, the outcome is unknown.
+// If that did nothing after a try that went unanswered, the outcome is unknown.
 func (c *Client) Salvage(ctx context.Context, req *tampv1.SalvageRequest) (*tampv1.SalvageReport, error) {
 	req = proto.CloneOf(req)
 	var report *tampv1.SalvageReport
@@ -22,8 +23,9 @@ func (c *Client) Salvage(ctx context.Context, req *tampv1.SalvageRequest) (*tamp
 		}
 		return sent.judge(err)
 	})
-	if err == nil && sent.unanswered && !req.GetDryRun() && report.SizeVT() == 0 {
-		return nil, fmt.Errorf("%w (one try went unanswered, and may have salvaged or given up ingests, since the next found none left)", ErrUnknown)
+	didAny := func(t *tampv1.TableSalvage) bool { return t.GetCommitted()+t.GetGivenUp() > 0 }
+	if err == nil && sent.unanswered && !req.GetDryRun() && !slices.ContainsFunc(report.GetTables(), didAny) {
+		return nil, fmt.Errorf("%w (one try went unanswered, and may have salvaged or given up ingests, since the next did neither)", ErrUnknown)
 	}
 	return report, err
 }

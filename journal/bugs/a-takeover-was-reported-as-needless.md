@@ -9,6 +9,8 @@ An override and an init that a proxy answered with gRPC's denial were called ref
 
 **Fix.** They do now. An empty report after such a try is an unknown outcome, and `tamp takeover` prints what follows a takeover. A restore or a clone goes on, since it only needs every shard to be open.
 
+At first a salvage's report had to be wholly empty. A model then showed that one which only names other lost changes still said that there was nothing to salvage. Now it is enough that it committed and gave up nothing.
+
 **Cost.** Such a command fails where it used to succeed. Its repeat succeeds.
 
 **What is left.** The lost report is not kept, so its counts, and the deletions that it named, are not shown.

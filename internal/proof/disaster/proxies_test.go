@@ -259,6 +259,8 @@ func TestNoAnswerOfAProxyMisleadsATakeoverOrASalvage(t *testing.T) {
 		r.write(r.createTable("t"), 1, 1)
 		image := r.restartUnshipped()
 		r.write("t", 2, 2)
+		r.tamp("table", "alter", "t", "--fan-in", "3") // A salvage may name this each time.
+		r.createTable("lost")
 		uploads, own := r.store.files(), r.takeDisks()
 		r.win(image, func() {})
 		r.boot(own)
