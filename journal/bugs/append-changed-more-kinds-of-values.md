@@ -10,5 +10,6 @@
 
 **A third try.** A model found four more, which are now refused: a text in place of a column gave each row one letter, a `float16` among integers was cut, a masked array in a cell lost its mask, and a value under a key of bytes became null.
 Columns of Python's objects, other than text, now take one more pass.
+That fix missed arrays of `float16`, a `longdouble`, and records whose keys are all bytes. It also refused a column that cannot be iterated (`test_a_column_need_only_export_itself_to_arrow`). A model found those too.
 
 **Test.** Several in `python/tests/test_sources.py`, and `test_values_that_would_change_are_refused`.

@@ -124,7 +124,7 @@ def check_objects(field: pa.Field, values: Any) -> None:
     if isinstance(values, pa.Array | pa.ChunkedArray) or not may_change_objects(field.type):
         return
     values = getattr(getattr(values, "dtype", None), "categories", values)
-    if str(getattr(values, "dtype", "object")) == "object":
+    if isinstance(values, Iterable) and str(getattr(values, "dtype", "object")) == "object":
         _check_objects(field.name, plain(field.type), list(values))
 
 
@@ -135,23 +135,24 @@ def may_change_objects(kind: pa.DataType) -> bool:
 
 def _check_objects(name: str, kind: pa.DataType, values: list[Any]) -> None:
     classes = {each.__name__ for each in set(map(type, values))}
-    if "float16" in classes and kind != pa.float16():
+    if cut := classes & ({"longdouble"} if kind == pa.float16() else {"float16", "longdouble"}):
         raise BadDataError(
-            f"column {name!r} has float16 beside other numbers, which Arrow would cut; give them one type"
+            f"column {name!r} has {min(cut)} beside other numbers, which Arrow would cut; give them one type"
         )
     if "MaskedArray" in classes and any(value.mask.any() for value in values if hasattr(value, "mask")):
         raise BadDataError(f"column {name!r} has masked arrays, whose masks Arrow would drop; give each one's tolist()")
     if pa.types.is_struct(kind):
         records = [value for value in values if isinstance(value, dict)]
-        if len({isinstance(key, str) for key in set(itertools.chain.from_iterable(records))}) > 1:
+        are_texts = {isinstance(key, str) for key in set(itertools.chain.from_iterable(records))}
+        if len(are_texts) > 1:
             raise BadDataError(
                 f"column {name!r} has both text and bytes as keys, and Arrow would lose values; use text"
             )
         for member in kind:
-            _check_objects(name, member.type, [record.get(member.name) for record in records])
+            key = member.name.encode() if False in are_texts else member.name
+            _check_objects(name, member.type, [record.get(key) for record in records])
     elif kind.num_fields:
-        # NumPy's arrays of numbers have one type each, and may be long.
-        lists = (v for v in values if isinstance(v, Iterable) and getattr(getattr(v, "dtype", v), "kind", "O") in "OmM")
+        lists = filter(_may_have_odd_items, values)
         _check_objects(name, kind.field(0).type, list(itertools.chain.from_iterable(lists)))
     elif pa.types.is_temporal(kind):
         for value in values:
@@ -160,6 +161,11 @@ def _check_objects(name: str, kind: pa.DataType, values: list[Any]) -> None:
                     f"column {name!r} has objects that Arrow would cut to {kind}, such as {value!r}; "
                     "give them one type, as by pandas.to_datetime or to_timedelta"
                 )
+
+
+def _may_have_odd_items(cell: Any) -> bool:
+    """NumPy's arrays of usual numbers have none, and may be long."""
+    return isinstance(cell, Iterable) and getattr(getattr(cell, "dtype", None), "char", "O") in "OmMeg"
 
 
 def _is_cut(value: Any, kind: pa.DataType) -> bool:

@@ -61,6 +61,9 @@ CHANGED: dict[str, Callable[[], Any]] = {
     "half": lambda: of([0, np.float16(1.5)]),
     "masked": lambda: pd.DataFrame(of([np.ma.masked_equal([1, -999], -999), None])),
     "keys": lambda: of([{"a": 1}, {b"a": 2}]),
+    "halves": lambda: of([[0, 0], np.array([0.25, 1.5], "f2")]),
+    "long": lambda: of([1, np.longdouble(1.5)]),
+    "byte_keys": lambda: of([{b"a": NOON.date()}, {b"a": NOON}]),
     "latin": lambda: of(LATIN),
 }
 
@@ -70,6 +73,16 @@ def test_values_that_would_change_are_refused(client: tamp.Client, name: str) ->
     client.create_table(f"changed_{name}", KEYS, sort_by=["k"])
     with pytest.raises(tamp.BadDataError, match="column .v"):
         client.append(f"changed_{name}", CHANGED[name]())
+
+
+def test_a_column_need_only_export_itself_to_arrow(client: tamp.Client, table: str) -> None:
+    class Column:
+        def __arrow_array__(self, type: Any = None) -> pa.Array:
+            return pa.array([3, 4], type)
+
+    client.create_table(table, KEYS, sort_by=["k"])
+    client.append(table, of(Column()))
+    assert read(client, table).to_pydict() == of([3, 4])
 
 
 def test_a_put_refuses_values_that_their_type_does_not_allow(
