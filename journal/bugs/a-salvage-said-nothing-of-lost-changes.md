@@ -10,6 +10,8 @@
 
 At first any change with the same words counted as a repeat. A tester, also a model, showed that a new column then struck off a lost drop of another. Now only removals, pauses and plain settings do so, and a drop of columns names them (`TestALostChangeIsNotTakenForAnotherWithTheSameWords`).
 
+It also named the drop of a table that the lost history had itself made, which could only be repeated on another of that name. Such a table is now left out (`TestASalvageStopsATableAtWhatItCannotCommitSafely`).
+
 Repeating them unasked was rejected. A drop that was meant for the lost history's table would take the rows that the other history has acknowledged since.
 
 **Cost.** Up to 8 KiB of hashes in each shard, and up to 4,096 descriptions while the store is down. Beyond that the salvage says only that there were more.

@@ -28,6 +28,8 @@ A shard that had yet to tell shard 0 of its changes passed for idle, so the rest
 Any other time needs `--give-up-commits`, and the refusal gives the last that does not. Below level 4 no shard can say so, so any time after an idle shard's last link needs that.
 An idle shard costs one read and one entry in shard 0 every 5 s. The test is `TestATimeJustBeforeTheLossIsRefusedUnlessEveryShardIsKnownToHaveSavedIt`.
 
+At first, the refusal of a time after every head gave that earlier time and not the reason, so it passed for the end of the history. The simulator's operator took it, and so went back past settled rows unawares (seed 302000019 of `TestDisasters`, and others). The reason is now always given.
+
 ## The times just before a move
 
 Those between the copy of a bucket and its move were refused, since their links were only in the old store. Having the move copy them was built, and passed its test. It was taken out again: in the simulator, a copied link needed a file that the new store had yet to get, and a new store that failed writes held up the decision.

@@ -16,8 +16,11 @@ import (
 // Past this, the last change of a list stands for the rest.
 const maxChanges = 4096
 
-// It may take many requests.
-const anImport = "an import"
+const (
+	itsCreation, itsDrop = "its creation", "its drop"
+	// It may take many requests.
+	anImport = "an import"
+)
 
 var (
 	changes     = registerRecord[wire.Changes]("changes", nil)
@@ -130,11 +133,7 @@ func (c *Catalog) inheritChanges(local *Catalog) {
 		}
 	}
 	shared, _ := parting(had.GetLineage(), theirs.GetLineage())
-	for _, change := range theirs.GetUnsettled() {
-		if change.Number > shared {
-			lost = append(lost, change.Shown)
-		}
-	}
+	lost = append(lost, changesAfter(theirs, shared)...)
 	oneImport := func(a, b *tampv1.LostChange) bool { return sameChange(a, b) && a.Description == anImport }
 	if lost = slices.CompactFunc(lost, oneImport); len(lost) > maxChanges {
 		lost = append(lost[:maxChanges-1], moreChanges)
@@ -142,6 +141,23 @@ func (c *Catalog) inheritChanges(local *Catalog) {
 	if len(lost) > 0 {
 		changes.set(c, &wire.Changes{Lineage: had.GetLineage(), Unsettled: had.GetUnsettled(), Lost: lost})
 	}
+}
+
+// changesAfter leaves out the tables that were both made and dropped since. To repeat such a drop could only take another's rows.
+func changesAfter(all *wire.Changes, number uint64) (later []*tampv1.LostChange) {
+	for _, change := range all.GetUnsettled() {
+		if change.Number <= number {
+			continue
+		}
+		ofTable := func(other *tampv1.LostChange) bool { return other.Table == change.Shown.Table }
+		if later = append(later, change.Shown); change.Shown.Description != itsDrop {
+			continue
+		}
+		if made := slices.IndexFunc(later, func(other *tampv1.LostChange) bool { return ofTable(other) && other.Description == itsCreation }); made >= 0 {
+			later = later[:made+len(slices.DeleteFunc(later[made:], ofTable))]
+		}
+	}
+	return later
 }
 
 // lostChanges returns those of some tables, or all. Giving up forgets them, but for those of tables that still have ingests to salvage.
@@ -171,9 +187,9 @@ func (c *Catalog) describeChange(cmd *wire.Command) *tampv1.LostChange {
 	var text string
 	switch op := cmd.GetOp().(type) {
 	case *wire.Command_CreateTable:
-		text = "its creation"
+		text = itsCreation
 	case *wire.Command_DropTable:
-		text = "its drop"
+		text = itsDrop
 	case *wire.Command_Import:
 		if text = anImport; op.Import.GetUndo() {
 			text = "the undoing of its imports"
