@@ -25,3 +25,4 @@ A first version let any message end a lapse. But after a pause the sockets still
 - The look ignored the note of a recovery in another store, so a paused cluster served on (`TestAClusterThatWasPausedThroughARestoreInAnotherStoreHeedsItsNote`).
 - The 20 s began again with each leader, so handovers made it 31 s. Every replica now counts them (`TestAChangeOfLeaderDoesNotProlongTheWaitForAStoreThatHangs`).
 - The simulator skipped a quarantine by a jump of the clock every 100 ms. Each jump is a pause, so no look ever counted. It now lets the look end first.
+- A second pause just before the 20 s ended got almost no wait. It now gets at least 5 s (`TestAPauseJustBeforeThatWaitEndsLeavesTimeForALook`).

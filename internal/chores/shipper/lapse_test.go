@@ -143,3 +143,19 @@ func TestFurtherPausesNeitherProlongNorShortenTheWaitForAStoreThatHangs(t *testi
 		time.Sleep(10 * time.Minute)
 	})
 }
+
+func TestAPauseJustBeforeThatWaitEndsLeavesTimeForALook(t *testing.T) {
+	inCluster(t, onebox.Options{}, func(c onebox.Table) {
+		c.Store.Before(takes(10 * time.Minute))
+		for _, runs := range []time.Duration{18 * time.Second, 2 * time.Second} {
+			eachMember(c, c.Crash)
+			time.Sleep(time.Minute)
+			eachMember(c, c.Resume)
+			if time.Sleep(runs); c.Ask(c.BeginIngest()).GetLease() != nil {
+				c.T.Errorf("it serves %v after a pause", runs)
+			}
+		}
+		c.Store.Before(nil)
+		time.Sleep(10 * time.Minute)
+	})
+}

@@ -18,6 +18,8 @@ const (
 	lapseAfter = 5 * time.Second
 	// For this long after a pause, a message may be from before it.
 	backlogTime = time.Second
+	// So much of a lapse counts after a further pause. That leaves the machine time to look again.
+	maxCarried = 15 * time.Second
 )
 
 type lapse struct {
@@ -40,7 +42,7 @@ func (r *Replica) Lapse(now time.Duration) uint64 {
 		if !l.lasts {
 			l.term, l.led = r.log.term, 0
 		}
-		l.number, l.lasts, l.backlogUntil = l.number+1, true, now+backlogTime
+		l.number, l.lasts, l.backlogUntil, l.led = l.number+1, true, now+backlogTime, min(l.led, maxCarried)
 	} else if l.lasts && r.election.leader != raft.None {
 		l.led += max(0, now-l.ledAt)
 	}
