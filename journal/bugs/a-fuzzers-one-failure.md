@@ -6,7 +6,7 @@
 each at the documented refusal to put [a null beside large nested integers](../../format/parquet/README.md#large-integers-in-nested-columns). That happens in one seed of 30, so it is the likeliest cause.
 The script prints a line for each difference that it finds, so a failure with no message was probably no wrong answer.
 
-**Repeated again** on 278 seeds. The only differences in the first 200 were ranges with `min_key` alone, which now leave out null keys by design. With that in the model, 72 of those seeds gave one difference:
+**Repeated again** on 278 seeds. All differences but one were in ranges with `min_key`, which now leave out null keys by design. With that in the model, 72 of those seeds gave only that one:
 polars, reading a merged file by itself, panicked at a filter on `time32`. It does so on pyarrow's own files too, if the column has a dictionary.
 
 **Test.** None shows it. `test_a_table_is_its_list_of_rows` makes the same kind of comparison.
