@@ -112,6 +112,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Parquet marks](parquet-marks.md) | What do a column's values mean, and who checks it? |
 | [One schema for a table](one-schema.md) | Why do writers convert, where merges used to reconcile, and how are cells tied to columns? |
 | [An Iceberg catalog](iceberg.md) | What keeps the files that an engine reads, and what do engines get wrong? |
+| [Stand-ins](stand-ins.md) | What does an engine get in place of a file that it would misread? |
 | [Syncing the local store](syncing-the-local-store.md) | What must `tamp store` do before it acknowledges? |
 | [Where a real job spends its CPU](where-a-real-job-spends-its-cpu.md) | Why is a burst of real files slower than the store alone? |
 | [Cheaper requests](real-files.md) | What made small objects cheaper, in the S3 client and the local store? |
@@ -182,6 +183,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [A chained PostgreSQL peer](chained-postgres-peer.md) | What does PostgreSQL gain from Tamp's protocol? |
 | [Checks judged again](checks-judged-again.md) | Which excuses of the checks still hold? |
 | [Stalls, tried again](stalls-tried-again.md) | Which stalls have a fix? |
+| [Weakened promises](weakened-promises.md) | Which have their words back, and what keeps the others open? |
 
 ## Bugs
 

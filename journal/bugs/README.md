@@ -639,3 +639,5 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 - [Removing uploads deleted objects that only looked like one](removing-uploads-went-by-names.md)
 - [The simulator compared two forms of one snapshot](the-simulator-compared-two-forms-of-one-snapshot.md)
 - [The simulator looked for erased files in a store that was lost](the-simulator-looked-for-erased-files-in-a-lost-store.md)
+- [A split strands a grant (open)](a-split-strands-a-grant.md)
+- [An annex that did not fit was tried for ever](an-annex-that-did-not-fit-was-tried-for-ever.md)

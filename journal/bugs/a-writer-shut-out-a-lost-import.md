@@ -1,4 +1,4 @@
-# A writer shut out a lost import
+# A writer shut out a lost import (partly open)
 
 **Found by** a model that read the code.
 
@@ -10,7 +10,7 @@
 
 **Cost.** Until then the table takes no read or write.
 
-**The rest.** After a restore, nothing that is left knows of the import. And if a takeover loses the table too, a writer can make it anew. So an import's last request is now answered only once the store has it, and no recovery from the head loses one that was confirmed.
-That costs one link for each table, which tables that are imported together share, and an import cannot end while the store is down. Going back to an earlier backup still forgets later imports, as it is asked to.
+**Still open.** After a restore, nothing that is left knows of the import. And if a takeover loses the table too, a writer can make it anew. The repeat is then refused, and its objects can go into a new table.
+Answering an import only once the store has it would end the first, and make every import wait for a link. That was built, and undone. A bare import took 110 ms in place of 16, and none could end while the coordinators lacked the store, which broke promise 1 and `TestEngineMovesInAndOut`.
 
-**Test.** `TestAWriterDoesNotShutOutTheRepeatOfAnImportThatATakeoverLost` and `TestARestoreLosesNoImportThatWasConfirmed`.
+**Test.** `TestAWriterDoesNotShutOutTheRepeatOfAnImportThatATakeoverLost` and `TestKnownBugAWriterShutsOutTheRepeatOfAnImportThatARestoreLost`.

@@ -29,24 +29,10 @@ func (s *Service) Import(ctx context.Context, req *tampv1.ImportRequest) (*tampv
 	for checked, incarnation := req.CheckedRuns, req.Incarnation; ; last, req.CheckedRuns, req.Incarnation = req.CheckedRuns, nil, incarnation {
 		// A check that was the door's own is repeated for as long as it finds something new.
 		resp, err := s.tryImport(ctx, req)
-		if err == nil {
-			return resp, s.saveImport(ctx, req)
-		}
 		if checked != nil || last != nil && *last == req.GetCheckedRuns() || !strings.HasSuffix(status.Convert(err).Message(), catalog.CheckAgain) {
 			return resp, err
 		}
 	}
-}
-
-// saveImport confirms the end of an import only once the store has it. If a recovery lost it, the table's next write would shut out its repeat.
-func (s *Service) saveImport(ctx context.Context, req *tampv1.ImportRequest) error {
-	if req.DryRun || req.Undo || req.More || len(req.Runs) == 0 && req.Name == "" {
-		return nil
-	}
-	if err := s.promise(ctx, rules.ShardOfTableID(catalog.TableID(req.Id)), "the import"); err != nil {
-		return status.Error(codes.Unavailable, status.Convert(err).Message()) // The runs are added, so this must not look like a refusal.
-	}
-	return nil
 }
 
 func (s *Service) tryImport(ctx context.Context, req *tampv1.ImportRequest) (*tampv1.ImportResponse, error) {
