@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"io/fs"
+	"maps"
 	"regexp"
 	"runtime/debug"
 	"slices"
@@ -41,6 +42,7 @@ type record struct {
 	cloned     backup.ID
 	thenAt     time.Time
 	then, last ledger
+	ids        map[string]uint64
 	// It was acknowledged, and waits for a salvage.
 	upload string
 }
@@ -60,7 +62,10 @@ func (e *estate) live() (r record) {
 
 	e.tableIn(0).Do(&wire.Command{Op: &wire.Command_CreateCredential{CreateCredential: &tampv1.CreateCredentialRequest{Name: "leaked", Role: tampv1.Role_ROLE_READER, Digest: make([]byte, 32)}}})
 	time.Sleep(5 * time.Second)
-	r.cloned, r.then = e.backUp(), e.acknowledged
+	r.cloned, r.then, r.ids = e.backUp(), e.acknowledged, map[string]uint64{}
+	for name := range r.then {
+		r.ids[name] = e.Table(name).Info().GetId()
+	}
 	_, err := backup.Lend(e.T.Context(), chores.Machine{}, e, r.cloned, &tampv1.BackupUses{Clones: []uint64{7}})
 	must(e.T, err)
 	r.thenAt = time.Now()
@@ -112,6 +117,26 @@ func (e *estate) wantPromises(r record) {
 		e.T.Error("the clone's backup is not kept")
 	}
 	e.wantClonesRows(r)
+	for shard := range uint32(estateShards) {
+		e.Look(shard, func(c *catalog.Catalog) {
+			store, err := e.Open(c.ChainStore())
+			must(e.T, err)
+			needed := maps.Collect(c.LostUploads())
+			for image := range c.Images() {
+				maps.Insert(needed, image.NeededFiles)
+			}
+			for path := range needed {
+				if len(store.Paths(path)) == 0 {
+					e.T.Errorf("the store lacks %s", path)
+				}
+			}
+			for name, id := range r.ids {
+				if table := c.Table(name); table != nil && table.Info().GetId() != id {
+					e.T.Errorf("table %s had the id %d, and has %d", name, id, table.Info().GetId())
+				}
+			}
+		})
+	}
 	e.Look(0, func(c *catalog.Catalog) {
 		if list := c.Credentials().GetCredentials(); len(list) != 1 || !list[0].Revoked {
 			e.T.Errorf("the credentials are %v", list)

@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/proof/check"
+	"github.com/quarrystone/tamp/internal/wire"
 )
 
 const epochSlack = 5 * time.Second
@@ -33,6 +35,19 @@ func (h *host) inspectEpoch(number uint64) {
 		}
 	}
 	h.recordFault(&check.Fault{Kind: "cold start", Effect: check.Effect_EFFECT_COLD_START, Shard: &g.id}, h.now, 0)
+}
+
+// mustKnowToken reports whether an upload is of an epoch that this history has been in, or that its chain has passed through.
+func (w *world) mustKnowToken(name rules.ObjectName) bool {
+	const mostTokens = 1 << 24 // No simulated epoch issues so many, and two epochs are further apart.
+	shard, known := rules.ShardOfTableID(name.Table), len(w.worlds) == 1
+	for first := range w.groups[shard].firstTokens {
+		known = known || name.Counter-first < mostTokens
+	}
+	for l := w.store.heads[shard]; l != nil; l = l.parent {
+		known = known || l.state != nil && name.Counter-l.state.Chain().GetEpoch().GetFirstCounter() < mostTokens
+	}
+	return known && w.worlds[0].plan.genesis.GetLevel() >= wire.Level4
 }
 
 // noteProposed precedes a write.

@@ -18,12 +18,15 @@ type image struct {
 	waiting bool
 	// restoring says that its history had yet to get all its state from the store.
 	restoring bool
+	// afterTakeover says that one had been asked for in its history, or before that was imaged.
+	afterTakeover bool
 	// events are those of the history until then, with the calls that were in flight. They are nil if it is not judged.
 	events []*check.Event
 }
 
 func (w *world) takeImage() *image {
 	im := &image{of: w, at: w.now, waiting: w.overriding, restoring: !w.opened && w.plan.genesis.GetRestoredFrom() != ""}
+	im.afterTakeover = w.takenOver || w.afterTakeover
 	for _, n := range w.nodes {
 		im.disks = append(im.disks, cloneDisks(n.disks))
 	}
@@ -69,6 +72,7 @@ func (w *world) branch(genesis *tampv1.Genesis) *world {
 // start boots an image on new machines. Its history goes on from the original's, and is judged like any other.
 func (im *image) start() *world {
 	w := im.of.branch(im.of.plan.genesis)
+	w.afterTakeover = im.afterTakeover
 	w.logf("history %d starts from an image of history %d at %v", w.id, im.of.id, im.at)
 	for i, n := range w.nodes {
 		n.disks, n.forgotAt = cloneDisks(im.disks[i]), w.now

@@ -48,6 +48,8 @@ type group struct {
 	// epoch is the latest that a replica has begun, and epochAt when that was proposed.
 	epoch   uint64
 	epochAt time.Duration
+	// firstTokens holds the first counter of each epoch that a replica has been in.
+	firstTokens map[uint64]bool
 	// applied is the highest index that any replica has applied. proposedAt has when each index was first written.
 	applied    uint64
 	proposedAt map[uint64]time.Duration
@@ -59,7 +61,7 @@ func newGroup(id uint32, members []uint64) *group {
 	return &group{
 		id: id, members: members, everHosted: map[uint64]bool{}, epochs: map[uint64]uint64{}, leaders: map[uint64]uint64{},
 		entries: map[uint64]uint64{}, catalogs: map[uint64]uint64{}, snapshots: map[uint64]uint64{}, oldSnapshots: map[uint64]uint64{},
-		proposedAt: map[uint64]time.Duration{},
+		proposedAt: map[uint64]time.Duration{}, firstTokens: map[uint64]bool{},
 	}
 }
 

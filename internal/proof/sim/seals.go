@@ -1,9 +1,6 @@
 package sim
 
-import (
-	"fmt"
-	"slices"
-)
+import "fmt"
 
 // A shard goes on in one store only. It may go on in both for three reasons:
 //
@@ -69,8 +66,7 @@ func (s *store) endsWithNoteBefore(l *link) bool {
 // A move keeps its incarnation, so one that only forgets its seal does not pass.
 func (s *store) wasLeftInATakeover(l *link) bool {
 	state := s.stateAt(l)
-	// Its writer may be an image of the history that took over.
-	if !slices.ContainsFunc(s.worlds, func(w *world) bool { return w.takenOver }) || s.storeAt(state.Recovery().GetLeft().GetStore()) != s {
+	if !l.by.takenOver && !l.by.afterTakeover || s.storeAt(state.Recovery().GetLeft().GetStore()) != s {
 		return false
 	}
 	for here := range s.written {

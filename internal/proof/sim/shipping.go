@@ -50,6 +50,7 @@ func (h *host) inspectChain() {
 		h.adoptions = adoptions
 		h.noteAdoption()
 	}
+	h.group.firstTokens[state.GetEpoch().GetFirstCounter()] = true
 	h.inspectEpoch(state.GetEpoch().GetNumber())
 	folder := h.chainFolder(h.group.id)
 	if state.LastNamed() != before.LastNamed() && h.lastEntryNames(state.LastNamed()) {

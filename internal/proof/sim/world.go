@@ -41,6 +41,8 @@ type world struct {
 
 	// copied says that its data folders know that they are copies. takenOver is set once an operator has asked for a takeover.
 	copied, takenOver bool
+	// afterTakeover says that its disks are an image of a history in which one had been asked for.
+	afterTakeover bool
 	// cutOffs counts the faults that keep its coordinators, and only those, from every store.
 	cutOffs int
 	// overriding is set while an operator tells its members to go on without the disks that it lacks.
