@@ -76,3 +76,21 @@ The new checks ran on 4,000 fresh seeds of `TestDisasters`, 700 of `TestDeletion
 - With two stores, any fork still ends the checks of exports across stores and of clones' files. Any fork ends that of rows from before an adoption.
 - The floor of orphans could rise again and again after one rollback, and pass.
 - Earlier uploads are removed only once writers have stopped, so no run has that beside an open lease.
+
+## After the fourth release
+
+A model that wrote none of them read the changes to tests since c4993caf.
+
+| Check | Verdict | Planted bug or replay |
+| --- | --- | --- |
+| An upload of an unknown token may stay | That is by design, but with several histories it took the product's word. Narrowed: the tokens of every epoch that the history or its chain has been in must be known. | A takeover forgets its own tokens: 0 of 60 seeds fail before, and 3 after. |
+| An image may owe the old store its note | The old check was wrong, but the new one excused every history once any had taken over. Narrowed to that one and its later images. | At b811b098, seed 301130098 fails the old check and passes the narrowed one. None was planted. |
+| Faulted recoveries are judged by what a client reads | It is stricter, but had dropped the checks of tables' ids and of all backups' files. Both are back. | None |
+| An erased file may return with its store | Left. It excuses only a file whose delete was sent. What it means for users is a known issue. | A deletion is erased at once: 29 of 30 seeds fail. |
+| The model of ageing takes a refusal among midnights | Left. The range is sound, so this excuses a known issue, after a scan has shown its conditions. | Undeclared windows pass for days: 16 of 20 fail. One midnight passes for days: none of 40 does. |
+| No clock jumps while a leader awaits its look | Left. Each jump was a new pause, after faults should have ended. | Three of its seeds now pass either way, so this rests on reading. |
+| A chaos episode lasts until the look | Left. A failover's allowance does not grow with its episode. | None |
+| Two forms of a snapshot, an attempt that nobody heard of, seeds for a takeover after an override, a copy's phase, a resent commit | The old tests were wrong or raced. By reading, the new ones are as strict. | None |
+| The property of merges sorts by an enum, and not by a string | Its bytes were no UTF-8, which merges now keep apart. It has yet to get a string again. | None |
+
+The narrowed checks passed the 100 fixed seeds of `TestDisasters`, and 500 fresh ones.
