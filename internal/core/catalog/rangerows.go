@@ -3,7 +3,10 @@ package catalog
 import (
 	"cmp"
 	"fmt"
+	"maps"
+	"math"
 	"math/big"
+	"sync"
 
 	"github.com/quarrystone/tamp/internal/core/predicate"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -23,31 +26,45 @@ func (r rowTimes) allEarlier() bool { return r.columns > 0 && r.earlier == r.col
 // span reports whether the window has rows on both sides of the start.
 func (r rowTimes) span() bool { return r.columns > 0 && r.spanning == r.columns }
 
-func (im *Image) rowTimesOf(partition *string, window, start int64) (rows rowTimes) {
+// sides says where a column's times lie in a window: whether any is before it, after its first second, and on each side of a time.
+type sides struct{ outside, varies, earlier, later bool }
+
+// A column that only repeats the window's start says nothing of the rows.
+func (s sides) mayGiveWindow() bool { return s.varies && !s.outside }
+
+func (im *Image) sidesOf(partition *string, window, time int64) (columns map[string]sides, unknown bool) {
 	if im.spec.GetFormat() != parquetFormat {
-		return rows
+		return nil, true
 	}
-	type sides struct{ outside, varies, earlier, later bool }
-	columns := map[string]sides{}
+	columns = map[string]sides{}
 	im.runsIn(&tampv1.Cells{Partition: partition, MinWindow: &window, MaxWindow: &window}, func(run *Run) bool {
 		for f := range run.EachFile() {
 			timed := false
 			for b := range predicate.EachBounds(f.Bounds) {
 				// A date does not say when in its day a row is.
-				if b.HasValues && (b.Type.Kind == predicate.Timestamp || b.Type.Kind == predicate.Date && start%daySeconds == 0) {
+				if b.HasValues && (b.Type.Kind == predicate.Timestamp || b.Type.Kind == predicate.Date && time%daySeconds == 0) {
 					had := columns[b.Column]
 					timed, columns[b.Column] = true, sides{
 						had.outside || isBefore(b.Type, b.Least, window), had.varies || !isBefore(b.Type, b.Most, window+1),
-						had.earlier || isBefore(b.Type, b.Least, start), had.later || !isBefore(b.Type, b.Most, start),
+						had.earlier || isBefore(b.Type, b.Least, time), had.later || !isBefore(b.Type, b.Most, time),
 					}
 				}
 			}
-			rows.unknown = rows.unknown || !timed
+			unknown = unknown || !timed
 		}
 		return true
 	})
+	return columns, unknown
+}
+
+func (im *Image) rowTimesOf(partition *string, window, start int64) rowTimes {
+	return countSides(im.sidesOf(partition, window, start))
+}
+
+func countSides(columns map[string]sides, unknown bool) rowTimes {
+	rows := rowTimes{unknown: unknown}
 	for _, c := range columns {
-		if c.outside || !c.varies { // One that only repeats the window's start says nothing of the rows.
+		if !c.mayGiveWindow() {
 			continue
 		}
 		if rows.columns++; !c.later {
@@ -59,11 +76,54 @@ func (im *Image) rowTimesOf(partition *string, window, start int64) (rows rowTim
 	return rows
 }
 
-// judgeEachPartition finds a window that a start cuts though others fit it, as if tenants have the days of their own zones.
-// It reads a day of runs, or two declared windows, so a follower has it only for its first listing.
-func (im *Image) judgeEachPartition(filter *tampv1.ListFilesRequest) (doubt string, err error) {
+// judgeRowsOfEach finds a window with rows on both sides of a start that others fit, as if tenants have the days of their own zones.
+func (im *Image) judgeRowsOfEach(filter *tampv1.ListFilesRequest) (doubt string, err error) {
+	if im.spec.GetFormat() != parquetFormat {
+		return "", nil
+	}
+	start := filter.GetMinWindow()
+	from := start - cmp.Or(im.windowSeconds(), undeclaredLookBack/2) + 1
+	overrunning := sync.OnceValue(func() map[string]bool { return im.overrunningColumns(filter) })
+	for _, last := range im.runs.LastCellsIn(&tampv1.Cells{Partition: filter.Partition, MinWindow: &from, MaxWindow: &start}) {
+		if last.Window == start || im.IsJoined(last) {
+			continue
+		}
+		columns, _ := im.sidesOf(&last.Partition, last.Window, start)
+		if countSides(columns, false).spanning == 0 || im.calendarEndsEarly(filter, last.Window) {
+			continue
+		}
+		doubt = cmp.Or(doubt, mayCut(last))
+		maps.DeleteFunc(columns, func(name string, _ sides) bool { return overrunning()[name] })
+		if countSides(columns, false).span() {
+			return "", cutsRows(start, last.Window)
+		}
+	}
+	return doubt, nil
+}
+
+// overrunningColumns returns those that windows cannot go by, since a nearby window has times that its partition's next one would have taken.
+// The time at which a row was loaded is one.
+func (im *Image) overrunningColumns(filter *tampv1.ListFilesRequest) map[string]bool {
+	const mostPairs = 4096
+	overrunning, pairs, before := map[string]bool{}, 0, Cell{Window: math.MaxInt64}
+	im.runsIn(im.cellsNearStart(filter), func(run *Run) bool {
+		if run.Partition == before.Partition && run.Window > before.Window {
+			columns, _ := im.sidesOf(&before.Partition, before.Window, run.Window)
+			for name, c := range columns {
+				overrunning[name] = overrunning[name] || c.later
+			}
+			pairs++
+		}
+		before = run.Cell
+		return pairs < mostPairs
+	})
+	return overrunning
+}
+
+// judgeLengthOfEach finds a window of the declared length that a start cuts, though other partitions' windows fit it.
+func (im *Image) judgeLengthOfEach(filter *tampv1.ListFilesRequest) (doubt string, err error) {
 	start, length := filter.GetMinWindow(), im.windowSeconds()
-	if im.cached.windowSeconds != 0 || length == 1 || filter.GetSince() != "" || length == 0 && im.spec.GetFormat() != parquetFormat {
+	if length == 0 {
 		return "", nil
 	}
 	// Each partition's last window up to the start, and how far it is from the one before.
@@ -72,8 +132,7 @@ func (im *Image) judgeEachPartition(filter *tampv1.ListFilesRequest) (doubt stri
 		gap int64
 	}
 	var lasts []last
-	from := start - cmp.Or(2*length, daySeconds+hourSeconds)
-	im.runsIn(&tampv1.Cells{Partition: filter.Partition, MinWindow: &from, MaxWindow: &start}, func(run *Run) bool {
+	im.runsIn(&tampv1.Cells{Partition: filter.Partition, MinWindow: new(start - 2*length), MaxWindow: &start}, func(run *Run) bool {
 		if n := len(lasts) - 1; n < 0 || lasts[n].Partition != run.Partition {
 			lasts = append(lasts, last{Cell: run.Cell})
 		} else if gap := run.Window - lasts[n].Window; gap != 0 {
@@ -83,15 +142,24 @@ func (im *Image) judgeEachPartition(filter *tampv1.ListFilesRequest) (doubt stri
 	})
 	for _, l := range lasts {
 		switch {
-		case l.Window == start || length != 0 && l.Window+length <= start || im.IsJoined(l.Cell):
-		case length != 0 && l.gap == length && longestBeside(start-l.Window) < length && im.keepsToLength(filter, l.Partition):
+		case l.Window == start || l.Window+length <= start || im.IsJoined(l.Cell):
+		case l.gap == length && longestBeside(start-l.Window) < length && im.keepsToLength(filter, l.Partition):
 			return "", startsInside(start, l.Window, length)
 		case doubt != "" || l.gap != 0 && l.gap <= start-l.Window:
-		case length != 0 && !im.calendarEndsEarly(filter, l.Window), im.rowTimesOf(&l.Partition, l.Window, start).spanning > 0:
-			doubt = fmt.Sprintf("the range may start inside window %d of partition %q, whose rows are left out. Start there, and filter the rows by their time", l.Window, l.Partition)
+		case !im.calendarEndsEarly(filter, l.Window):
+			doubt = mayCut(l.Cell)
 		}
 	}
 	return doubt, nil
+}
+
+func mayCut(cell Cell) string {
+	return fmt.Sprintf("the range may start inside window %d of partition %q, whose rows are left out. Start there, and filter the rows by their time", cell.Window, cell.Partition)
+}
+
+func cutsRows(start, window int64) error {
+	return fmt.Errorf("the min window, %d, is inside the window from %d, whose rows of later times would be left out: start there, and filter the rows by their time. "+
+		"If windows do not go by those times, %s", start, window, giveTheLength)
 }
 
 // keepsToLength reports whether all of a partition's nearby windows are whole declared lengths apart.

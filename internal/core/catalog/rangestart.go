@@ -27,6 +27,8 @@ const (
 
 	// A check looks this many windows, or days, before a start.
 	nearbyWindows = 8
+
+	giveTheLength = `give the length with "tamp table retain --window-length"`
 )
 
 // windowSeconds is the length that the table declares of its windows, or 0.
@@ -83,11 +85,16 @@ func (im *Image) JudgeRangeStart(filter *tampv1.ListFilesRequest) (doubt string,
 		return "", nil
 	}
 	doubt, err := im.judgeLastWindow(filter)
+	// The rest looks at every partition, so a follower has it only for its first listing.
+	if err != nil || im.cached.windowSeconds != 0 || im.windowSeconds() == 1 || filter.GetSince() != "" {
+		return doubt, err
+	}
+	ofLength, err := im.judgeLengthOfEach(filter)
 	if err != nil {
 		return "", err
 	}
-	ofOne, err := im.judgeEachPartition(filter)
-	return cmp.Or(doubt, ofOne), err
+	ofRows, err := im.judgeRowsOfEach(filter)
+	return cmp.Or(doubt, ofLength, ofRows), err
 }
 
 // judgeLastWindow takes all the listed partitions to have the same windows.
@@ -113,15 +120,13 @@ func (im *Image) judgeLastWindow(filter *tampv1.ListFilesRequest) (doubt string,
 		}
 		return fmt.Sprintf("the windows of table %q are not all of its declared length, so the range may start inside window %d, whose rows are left out", im.spec.GetName(), before), nil
 	}
-	const advice = `give the length with "tamp table retain --window-length"`
 	switch rows := im.rowTimesOf(filter.Partition, before, start); {
 	case seemsInside && !rows.allEarlier():
-		return "", fmt.Errorf("%w. If windows are shorter than that, %s", startsInside(start, before, length), advice)
+		return "", fmt.Errorf("%w. If windows are shorter than that, %s", startsInside(start, before, length), giveTheLength)
 	case rows.span():
-		return "", fmt.Errorf("the min window, %d, is inside the window from %d, whose rows of later times would be left out: start there, and filter the rows by their time. "+
-			"If windows do not go by those times, %s", start, before, advice)
+		return "", cutsRows(start, before)
 	}
-	return fmt.Sprintf("table %q does not say how long its windows are, so the range may start inside window %d, whose rows are left out. Start there, or %s", im.spec.GetName(), before, advice), nil
+	return fmt.Sprintf("table %q does not say how long its windows are, so the range may start inside window %d, whose rows are left out. Start there, or %s", im.spec.GetName(), before, giveTheLength), nil
 }
 
 // calendarEndsEarly reports whether a window may end at a range's start, short of the declared length, because months differ or the clocks went forward.

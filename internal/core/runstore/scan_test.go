@@ -46,6 +46,27 @@ func TestSomeCellsAreReadInOrderWhetherTheirRunsAreInSlabsOrPages(t *testing.T) 
 	}
 }
 
+func TestEachPartitionsLastCellIsFoundOverManyPages(t *testing.T) {
+	r, list := rand.New(rand.NewPCG(1, 2)), NewList(&pager.Pager{})
+	var all []Cell
+	for position := range Position(1500) {
+		at := Place{Cell{fmt.Sprint(r.IntN(1 + r.IntN(20))), r.Int64N(200)}, position + 1}
+		list.Put(at, string(AppendRecord(nil, at, 1, &Facts{}, []File{{Name: "f", Blob: strings.Repeat("b", r.IntN(500))}})))
+		all = append(all, at.Cell)
+		cells := &tampv1.Cells{MinWindow: new(r.Int64N(100)), MaxWindow: new(50 + r.Int64N(200))}
+		if r.IntN(3) == 0 {
+			cells.Partition = &at.Partition
+		}
+		want := slices.DeleteFunc(slices.Clone(all), func(c Cell) bool { return !c.In(cells) })
+		slices.SortFunc(want, func(a, b Cell) int { return b.Compare(a) })
+		want = slices.CompactFunc(want, func(a, b Cell) bool { return a.Partition == b.Partition })
+		slices.Reverse(want)
+		if got := new(list.Frozen()).LastCellsIn(cells); !slices.Equal(got, want) {
+			t.Fatalf("%v ends with %v, not %v", cells, got, want)
+		}
+	}
+}
+
 // A slowDisk counts the reads that nobody had announced.
 type slowDisk struct {
 	*segment.Memory

@@ -18,6 +18,11 @@ const someMidnight, anHour, aDay = 1_799_366_400, 3600, 24 * 3600
 func tableOfWindows(t *testing.T, n tampv1.TampClient, name string, length int64, windows ...int64) *tampv1.Table {
 	spec := &tampv1.TableSpec{Name: name, Format: "parquet", MergeRule: tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, FormatOptions: `{"sort_by":["k"],"columns":{"k":"INT64"}}`}
 	table := must(n.CreateTable(t.Context(), &tampv1.CreateTableRequest{Spec: spec}))(t)
+	addWindows(t, n, name, "", length, windows...)
+	return table
+}
+
+func addWindows(t *testing.T, n tampv1.TampClient, name, partition string, length int64, windows ...int64) {
 	lease := must(n.BeginIngest(t.Context(), &tampv1.BeginIngestRequest{Table: name}))(t)
 	req := &tampv1.CommitRequest{Token: lease.Token}
 	for i, window := range windows {
@@ -29,12 +34,11 @@ func tableOfWindows(t *testing.T, n tampv1.TampClient, name string, length int64
 				Least: string(predicate.AppendInt(nil, window*1000)), Most: string(predicate.AppendInt(nil, (window+length)*1000-1)),
 			}.Append(nil)
 		}
-		req.Runs = append(req.Runs, &tampv1.Run{Window: window, Files: []*tampv1.File{file}})
+		req.Runs = append(req.Runs, &tampv1.Run{Partition: partition, Window: window, Files: []*tampv1.File{file}})
 	}
 	if verdict := must(n.Commit(t.Context(), req))(t); verdict.Kind != tampv1.VerdictKind_VERDICT_KIND_COMMITTED {
 		t.Fatal(verdict)
 	}
-	return table
 }
 
 func TestRowsTimesTellTablesWithTheSameWindowsApart(t *testing.T) {
@@ -68,6 +72,21 @@ func TestRowsTimesAreAskedWhateverTheOtherWindowsAre(t *testing.T) {
 	if must(list(tableOfWindows(t, n, "once-hours", aDay, -2*anHour, -anHour, 0, aDay), aDay+10*anHour))(t)[0].Doubt == "" {
 		t.Error("earlier hours hide that a range starts inside a day")
 	}
+	for name, cut := range map[string]struct {
+		partition      string
+		window, length int64
+	}{"zone": {"b", -19 * anHour, aDay}, "week": {"b", -3 * aDay, 7 * aDay}, "year": {"b", -300 * aDay, 365 * aDay}, "longer-now": {"", 0, aDay}} {
+		table := tableOfWindows(t, n, name, anHour, -2*anHour, -anHour)
+		addWindows(t, n, name, cut.partition, cut.length, cut.window)
+		if _, err := list(table, 2*anHour); !strings.Contains(fmt.Sprint(err), fmt.Sprint("inside the window from ", someMidnight+cut.window)) {
+			t.Errorf("table %s gives %v", name, err)
+		}
+		must(list(table, cut.window+cut.length))(t)
+	}
+	// Its times run into the next window, so they are not what windows go by.
+	loaded := tableOfWindows(t, n, "loaded", anHour+5, -anHour, 0, anHour)
+	addWindows(t, n, "loaded", "sparse", anHour+5, 0)
+	must(list(loaded, anHour))(t)
 	// Its column has only each row's hour.
 	_, err := list(tableOfWindows(t, n, "rounded", 1, anHour, 2*anHour), anHour+1800)
 	wantCode(t, err, codes.InvalidArgument)
