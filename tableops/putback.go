@@ -47,6 +47,38 @@ func (o ReplaceOptions) putBackBorrowed(ctx context.Context, store worker.Store,
 	return report, err
 }
 
+// spareLent lets nobody's word overwrite an object that shows no damage, while another cluster may read it.
+func (o ReplaceOptions) spareLent(ctx context.Context, conn *connection, store worker.Store, table *tampv1.Table, run *tampv1.Run) error {
+	if !o.TrustCopies {
+		return nil
+	}
+	for _, given := range o.Copies {
+		old, local := fileIn(run, given.Path), localCopy{store, given.Local}
+		file, err := local.describe(old)
+		if err != nil {
+			return noSoundCopy(old, err)
+		}
+		if err := refuseToOverwriteSound(ctx, local, old, file); err == nil {
+			continue
+		} else if !errors.Is(err, ErrUnprovenCopy) {
+			return err
+		}
+		if checkCopy(ctx, store, table.Spec, old, old) != nil {
+			continue
+		}
+		if err := o.judgeExactCopy(ctx, local, table.Spec, run, old); err != nil {
+			return err
+		}
+		if lent, err := sharesFiles(ctx, conn); err != nil {
+			return err
+		} else if lent || table.Exported {
+			return fmt.Errorf("nothing was changed: %q shows no damage, %s has other bytes, and an importer or a clone may read it too. "+
+				"If you are sure that the object is wrong, move it away first", old.Path, given.Local)
+		}
+	}
+	return nil
+}
+
 // A localCopy is a store in which every object has the bytes of one local file.
 type localCopy struct {
 	worker.Store

@@ -110,6 +110,9 @@ func (c Cluster) ReplaceFiles(ctx context.Context, o ReplaceOptions) (ReplaceRep
 	case isSetApart:
 		return o.replace(ctx, conn, store, table.Spec, run, copies)
 	case !slices.ContainsFunc(o.Copies, isShared):
+		if err := o.spareLent(ctx, conn, store, table, run); err != nil {
+			return ReplaceReport{}, err
+		}
 		return o.putBack(ctx, store, table, run)
 	case conn.Node.GetGenesis().GetClonedFrom() != nil:
 		return ReplaceReport{}, errors.New("nothing was changed: a clone writes only under its own root, so mend the file in the cluster that owns it")

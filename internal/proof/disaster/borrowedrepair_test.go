@@ -23,4 +23,11 @@ func TestARepairLeavesAnotherClustersFileAlone(t *testing.T) {
 		o.wantFailure("the cluster that owns it", "table", "replace-file", "imported", "old/1.sst", copied, "--yes")
 		r.wantValues("imported", "own")
 	}
+	r.wantFailure("shows no damage", "table", "replace-file", "imported", "old/1.sst", copied, "--yes")
+	r.wantValues("imported", "own")
+	sound := r.store.contents(path)[path]
+	r.store.put(contents{"old/1.sst": make([]byte, len(sound))})
+	must(t, os.WriteFile(copied, sound, 0o600))
+	r.tamp("table", "replace-file", "imported", "old/1.sst", copied, "--yes")
+	r.wantValues("imported", "own")
 }
