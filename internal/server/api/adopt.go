@@ -88,9 +88,9 @@ func guardOldProgram(req *tampv1.ImportRequest, judged *tampv1.ImportResponse) e
 	table := judged.GetTable()
 	mayHide := strings.HasPrefix(req.Name, "folder of ") && table.GetSpec().GetMergeRule() != tampv1.MergeRule_MERGE_RULE_APPEND_ONLY
 	switch {
-	case !mayBeOldProgram(req):
+	case req.CheckedRuns != nil:
 		return nil
-	case mayHide || rules.Borrows(req):
+	case mayBeOldProgram(req) && (mayHide || rules.Borrows(req)):
 	case judged.Hiding != "":
 		return conflict(`%q may hide rows that table %q has imported before: use a newer "tamp import", or if that is meant, give "checked_runs" or a "name"`, judged.Hiding, req.Table)
 	case req.Name == "" && len(req.Runs) > 0 && table.GetSpec().GetMergeRule() != tampv1.MergeRule_MERGE_RULE_APPEND_ONLY:
@@ -152,7 +152,7 @@ func (s *Service) judgeImportIn(ctx context.Context, req *tampv1.ImportRequest, 
 			var outcome *wire.Outcome
 			var uncompared *catalog.Image
 			cmd, judge := &wire.Command{Op: &wire.Command_Import{Import: req}}, func(c *catalog.Catalog) {
-				if outcome = c.JudgeImport(req); outcome.GetTable().GetImportedRuns() > 0 && len(req.Runs) > 0 && req.Name == "" && mayBeOldProgram(req) {
+				if outcome = c.JudgeImport(req); outcome.GetTable().GetImportedRuns() > 0 && len(req.Runs) > 0 && req.Name == "" && req.CheckedRuns == nil {
 					uncompared = c.Table(req.Table).Image()
 				}
 			}

@@ -28,8 +28,8 @@ func (s *Service) DeleteRows(ctx context.Context, req *tampv1.DeleteRowsRequest)
 		return nil, badRequest(err)
 	}
 	doubt, err := s.judgeRangeStart(ctx, req.Table, req.Cells, func() (bool, error) {
-		list, err := s.ListDeletions(ctx, &tampv1.ListDeletionsRequest{Table: req.Table})
-		return slices.ContainsFunc(list.GetDeletions(), func(d *tampv1.Deletion) bool { return d.Request == req.Request }), err
+		earlier, err := s.earlierTry(ctx, req)
+		return earlier != nil, err
 	})
 	if err != nil {
 		return nil, err
@@ -46,7 +46,7 @@ func (s *Service) deleteRows(ctx context.Context, req *tampv1.DeleteRowsRequest)
 	if req.DryRun {
 		return s.forecastDeletion(ctx, req)
 	}
-	for {
+	for shard := rules.ShardOfTableID(catalog.TableID(req.Id)); ; {
 		found, err := s.GetTable(ctx, &tampv1.GetTableRequest{Table: req.Table})
 		if err != nil {
 			return nil, err
@@ -55,7 +55,12 @@ func (s *Service) deleteRows(ctx context.Context, req *tampv1.DeleteRowsRequest)
 			return nil, refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the table was dropped after this request was made, and another has its name")
 		}
 		checked, err := deletionOf(req, found.GetTable().GetSpec())
-		if err != nil {
+		if err != nil { // A column may have been dropped since.
+			if earlier, failure := s.earlierTry(ctx, req); earlier != nil {
+				return earlier, s.promise(ctx, shard, "the deletion")
+			} else if failure != nil {
+				return nil, failure
+			}
 			return nil, err
 		}
 		outcome, err := s.command(ctx, &wire.Command{Op: &wire.Command_DeleteRows{DeleteRows: checked}})
@@ -63,9 +68,18 @@ func (s *Service) deleteRows(ctx context.Context, req *tampv1.DeleteRowsRequest)
 			return nil, err
 		}
 		if !outcome.GetUnfinished() {
-			return outcome.GetDeletion(), s.promise(ctx, rules.ShardOfTableID(catalog.TableID(req.Id)), "the deletion")
+			return outcome.GetDeletion(), s.promise(ctx, shard, "the deletion")
 		}
 	}
+}
+
+// earlierTry returns the deletion that a request has already made, or nil.
+func (s *Service) earlierTry(ctx context.Context, req *tampv1.DeleteRowsRequest) (*tampv1.Deletion, error) {
+	list, err := s.ListDeletions(ctx, &tampv1.ListDeletionsRequest{Table: req.Table})
+	if i := slices.IndexFunc(list.GetDeletions(), func(d *tampv1.Deletion) bool { return d.Request == req.Request }); i >= 0 {
+		return list.Deletions[i], nil
+	}
+	return nil, err
 }
 
 func (s *Service) forecastDeletion(ctx context.Context, req *tampv1.DeleteRowsRequest) (forecast *tampv1.Deletion, err error) {

@@ -48,7 +48,7 @@ type ImportRequest struct {
 	// Unset, they count as borrowed if a Tamp cluster named any of them.
 	Borrowed *bool `protobuf:"varint,10,opt,name=borrowed,proto3,oneof" json:"borrowed,omitempty"`
 	// The table's imported_runs when the caller compared its runs with the table's. If another import has added some since,
-	// a request that would add or undo anything is refused. A request with neither name nor borrowed needs it to add a run whose keys overlap
+	// a request that would add or undo anything is refused. A request with no name needs it to add a run whose keys overlap
 	// those of an earlier one in a newest-wins table.
 	CheckedRuns *uint64 `protobuf:"varint,11,opt,name=checked_runs,json=checkedRuns,proto3,oneof" json:"checked_runs,omitempty"`
 	// The table's when the import began. If a recovery has changed it, earlier requests may be lost, and this one is refused.
