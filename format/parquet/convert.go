@@ -12,6 +12,7 @@ import (
 	"github.com/quarrystone/tamp/format/internal/merging"
 	"github.com/quarrystone/tamp/format/parquet/internal/column"
 	"github.com/quarrystone/tamp/internal/columns"
+	"github.com/quarrystone/tamp/internal/core/predicate"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
@@ -142,6 +143,7 @@ func (c *conversion) write(j *job, p *pass, cell Cell, store sink) error {
 			if !keepsDigest {
 				written.file.ColumnDigest = nil
 			}
+			written.file.Bounds = predicate.MarkConverted(written.file.Bounds, written.file.Rows)
 			return store(cell, written.file, written.data)
 		})
 		defer out.close()

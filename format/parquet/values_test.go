@@ -8,7 +8,6 @@ import (
 
 	"github.com/quarrystone/tamp/format/parquet"
 	"github.com/quarrystone/tamp/internal/proof/known"
-	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 func TestStoredTextThatIsNotUTF8IsNotMergedWithSoundRows(t *testing.T) {
@@ -56,21 +55,21 @@ func TestKnownBugADeletionMergesTextThatIsNotUTF8WithSoundRows(t *testing.T) {
 	known.Bug(t, wrong)
 }
 
-// Describe gives a file the digest that the fourth release's put does.
-func TestKnownBugTheFourthReleasesMinusOneHasTheDigestOfAnUnsignedNumber(t *testing.T) {
-	unsigned, negative := fileOf(t, withNote[uint32]{K: 1, Note: new(uint32(1<<32 - 1))}), fileOf(t, withNote[int64]{K: 1, Note: new(int64(-1))})
-	describe := func(table *tampv1.TableSpec, file []byte) (*tampv1.File, *tampv1.TableSpec) {
-		described, wider, err := parquet.Describe(table, bytes.NewReader(file), int64(len(file)))
-		if err != nil {
-			t.Fatal(err)
+// The catalog doubts a digest only in a table whose schema says so.
+func TestASchemaNotesUnsignedNumbersThatAreStoredBesideWiderOnes(t *testing.T) {
+	t.Parallel()
+	narrow, wide := fileOf(t, withNote[uint32]{K: 1, Note: new(uint32(1<<32 - 1))}), fileOf(t, withNote[int64]{K: 1, Note: new(int64(-1))})
+	signed := fileOf(t, withNote[int32]{K: 1, Note: new(int32(1))})
+	for i, files := range [][][]byte{{narrow, wide}, {wide, narrow}, {signed, wide, narrow}} {
+		table := newTable("k").spec
+		for _, file := range files {
+			var err error
+			if _, table, err = parquet.Describe(table, bytes.NewReader(file), int64(len(file))); err != nil {
+				t.Fatal(err)
+			}
 		}
-		return described, wider
+		if !strings.Contains(table.Schema, `"widened":1`) {
+			t.Errorf("in order %d the schema is %s", i, table.Schema)
+		}
 	}
-	original, table := describe(newTable("k").spec, unsigned)
-	_, table = describe(table, negative)
-	var wrong error
-	if replay, _ := describe(table, negative); replay.GetColumnDigest() == original.GetColumnDigest() {
-		wrong = errors.New("the catalog takes one for a replay of the other")
-	}
-	known.Bug(t, wrong)
 }

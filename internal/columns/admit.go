@@ -58,6 +58,9 @@ func (s *Schema) Admit(rows *Schema, mode Mode) (*Schema, error) {
 		}
 	}
 	a := &admission{table: s, mode: mode, evolved: rows.Evolved || rows.HasHabits && mode == Converted || rows.HasOlderLists && mode == Stored}
+	if mode == Stored {
+		a.widened = rows.Widened
+	}
 	out := *s
 	out.Columns = make([]*Field, len(s.Columns))
 	unmatched := byName(rows.Columns)
@@ -79,7 +82,7 @@ func (s *Schema) Admit(rows *Schema, mode Mode) (*Schema, error) {
 	if c := out.Column(rows.Geometry); s.Geometry == "" && c != nil && c.Geo != nil {
 		out.GeoVersion, out.Geometry = rows.GeoVersion, rows.Geometry
 	}
-	if slices.Equal(out.Columns, s.Columns) && out.Evolved == s.Evolved && out.SparkVersion == s.SparkVersion && out.Geometry == s.Geometry {
+	if slices.Equal(out.Columns, s.Columns) && s.MayHaveWidened(a.widened) && out.Evolved == s.Evolved && out.SparkVersion == s.SparkVersion && out.Geometry == s.Geometry {
 		return s, nil
 	}
 	if _, err := out.calendarKeys(); err != nil {

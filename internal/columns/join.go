@@ -90,6 +90,9 @@ func (a *admission) joinLeaves(declared, own *Field, path string) (Type, error) 
 		// A decimal that is only stored in another way is no narrower.
 		a.evolved = a.evolved || wider != declared.Type || a.mode == Stored && own.ArrowName() != declared.ArrowName()
 		a.widened |= wideningOf(declared.Type, wider)
+		if a.mode == Stored {
+			a.widened |= wideningOf(own.Type, wider)
+		}
 		return wider, nil
 	}
 	kind, zone := declared.clock()

@@ -70,9 +70,9 @@ func wideningOf(from, to Type) Widening {
 	return 0
 }
 
-// MayHaveWidened is false only if no column of the table ever has, in that way.
+// MayHaveWidened is false only if no column of the table ever has, in one of those ways.
 func (t *Traits) MayHaveWidened(from Widening) bool {
-	return t.Widened&from != 0 || t.Evolved && !t.Noted
+	return t.Widened&from == from || t.Evolved && !t.Noted
 }
 
 // supplement is TableSpec.schema.

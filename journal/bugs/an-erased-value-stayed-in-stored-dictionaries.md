@@ -27,6 +27,9 @@ A model then found two more: the copies in a restored table did not count as imp
 It also found categories that the third release's writers had left in a column of plain text. So the rule was turned round: in a table with text, every file is suspect unless a merge wrote it or it has bounds
 (`TestASweepOfPlainTextReadsEachFileThatMayNotHaveBeenConverted`).
 
+A model showed that this went too far. Files have no bounds in a table with no times, so a deletion of one row ran 30 jobs, and waited for a missing file of another partition.
+The [mark of a converted file](minus-one-passed-for-an-unsigned-number.md) is part of its bounds, so such files are now spared (`test_a_deletion_opens_no_converted_file_of_another_cell`). The deletion still needs a worker of this release.
+
 **Cost.** In such a table a deletion reads every file that was written or imported since the last, in any cell, and its forecast counts those. It waits if one of them is quarantined, and for a worker of this release.
 A table with ordered categories never calls a deletion erased, even if they are harmless, such as the levels of a log.
 

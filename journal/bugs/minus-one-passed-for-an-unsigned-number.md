@@ -11,7 +11,10 @@ A table whose schema the fourth release has changed counts as widened. The first
 
 **Cost.** In such a table `tamp put` decodes its numbers of 64 bits once more. A sound replay with a small negative one, of a commit from before the widening or the upgrade, is told that Tamp cannot tell.
 
-**Still open.** A model found that the fourth release's `tamp put` still gives the digest. So does `parquet.Describe`, whose digest also serves to check a merge's outputs. A commit does not say which release made it, so the catalog could only doubt every replay in such a table
-(`TestKnownBugTheFourthReleasesMinusOneHasTheDigestOfAnUnsignedNumber`).
+**A second fix.** A model found that the fourth release's `tamp put` still gives the digest, as does `parquet.Describe`. Taking it from `Describe` failed, since it also serves to check a merge's outputs.
+So a writer that converts a file now says so, by a mark in its bounds. From level 4, in a table that may have widened, an unmarked replay is a duplicate only if its sizes and checksums match too.
+A narrow file that is stored as it is beside a wider column now counts as a widening. A new field was rejected for the mark: earlier releases already pass bounds on, as do exports and restores.
 
-**Tests.** `test_a_negative_number_is_no_replay_of_an_unsigned_one`, `test_nor_is_it_once_the_column_has_widened`.
+**Its cost.** About 6 bytes in the record of each unmerged file. In such a table an unmarked sound replay hears that Tamp cannot tell, unless its original has the same bytes, was unmarked too, and came after the widening and the upgrade.
+
+**Tests.** `test_a_negative_number_is_no_replay_of_an_unsigned_one`, `test_nor_is_it_once_the_column_has_widened`, `TestInAWidenedTableADigestMakesADuplicateOnlyOfAConvertedFile`, `TestASchemaNotesUnsignedNumbersThatAreStoredBesideWiderOnes`.

@@ -40,6 +40,11 @@ def packed_bounds(columns: Mapping[str, pa.ChunkedArray], schema: pa.Schema) -> 
     )
 
 
+def mark_of_conversion(rows: int) -> bytes:
+    """Says that a file has the table's types, so that a deletion need not search its plain text for categories."""
+    return _short(b"\xff") + bytes([_NULLS, 0]) + _varint(rows)
+
+
 def _bounds(values: pa.ChunkedArray, kind: pa.DataType) -> bytes:
     head, rest = next((number for test, number in _KINDS.items() if test(kind)), _BYTES_KIND), b""
     if values.null_count:

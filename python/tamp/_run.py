@@ -10,7 +10,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from ._bounds import float_form, packed_bounds, unscaled
+from ._bounds import float_form, mark_of_conversion, packed_bounds, unscaled
 from ._columns import TEXTS, Columns, is_unusual_json, is_view, parts_of, retyped, schema_of, stores
 from ._converting import LARGE_BYTES, cast, check_values, converted
 from ._describing import notes_of
@@ -103,7 +103,8 @@ class SortedRows:
         written = converted(rows, pa.schema(field for field in self._schema if field.name in self._bounded.names))
         columns = {name: _as_stored(written[name], self._bounded.field(name).type) for name in written.column_names}
         absent = pa.chunked_array([pa.nulls(rows.num_rows)])
-        return packed_bounds({name: columns.get(name, absent) for name in self._bounded.names}, self._bounded)
+        packed = packed_bounds({name: columns.get(name, absent) for name in self._bounded.names}, self._bounded)
+        return packed + mark_of_conversion(rows.num_rows)
 
     def _key(self, row: int) -> bytes:
         at = self._order[row].as_py()

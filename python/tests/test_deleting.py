@@ -81,3 +81,11 @@ def test_a_bad_predicate_is_refused_with_its_cause(client: tamp.Client) -> None:
     with pytest.raises(TypeError, match="is_null"):
         column("k").isin([None])
     assert client.deletions("delete-bad") == []
+
+
+def test_a_deletion_opens_no_converted_file_of_another_cell(client: tamp.Client, table: str) -> None:
+    rows = pa.table({"k": [1], "user": ["ann"]})
+    client.create_table(table, rows.schema, sort_by=["k"])
+    for partition in "abc":
+        client.append(table, rows, partition=partition)
+    assert client.delete_rows(table, column("user") == "ann", partition="a", dry_run=True).files_left == 1

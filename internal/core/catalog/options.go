@@ -36,6 +36,12 @@ func mergesConvert(spec *tampv1.TableSpec) bool {
 	return spec.GetFormat() == parquetFormat && (strings.HasPrefix(spec.GetSchema(), `{"evolved":true`) || strings.Contains(spec.GetFormatOptions(), " REPEATED"))
 }
 
+// mayHaveWidened reports whether a table may have had one column's numbers in 32 bits and in 64, with hashes that collide.
+func mayHaveWidened(spec *tampv1.TableSpec) bool {
+	return spec.GetFormat() == parquetFormat && strings.HasPrefix(spec.GetSchema(), `{"evolved":true`) &&
+		(strings.Contains(spec.GetSchema(), `"widened":`) || !strings.Contains(spec.GetSchema(), `"noted":true`))
+}
+
 // changesOrder reports whether files written with new options would be sorted otherwise than the table's are.
 func changesOrder(spec *tampv1.TableSpec, options string) bool {
 	order := func(options string) []string {

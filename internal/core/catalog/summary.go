@@ -6,6 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/quarrystone/tamp/internal/core/predicate"
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -24,10 +25,11 @@ type summary struct {
 	// results are alike, and it cannot show that they differ: the same rows can be written in other bytes, or other runs.
 	runs uint32
 	// Of the keys of files with no digests and, if their checksums are weak, of their writer's hash of their bytes.
+	// Beside a doubtful digest, it is of the files' sizes and checksums.
 	keys uint32
 	// A format that stores a CRC32C in each block gives all files of one layout the same checksum. Only Parquet is known not to.
-	// This is not packed.
-	weakChecksums bool
+	// There, and beside a doubtful digest, only the keys show that two results are alike. This is not packed.
+	needsKeys bool
 }
 
 type summaryFlags uint64
@@ -55,10 +57,37 @@ func (s *summary) hashes() [5]summaryHash {
 func (c *Catalog) summaryOf(t *Table, req *wire.Result) summary {
 	s := summaryOfRuns(req)
 	if s.has == summaryCells|summaryRuns && c.Level() >= wire.Level4 {
-		s.weakChecksums = req.Runs != "" && t.spec.GetFormat() != parquetFormat
+		s.needsKeys = req.Runs != "" && t.spec.GetFormat() != parquetFormat
 		s.addKeys(req)
 	}
+	if s.has&summaryColumnDigest != 0 && c.Level() >= wire.Level4 && mayHaveWidened(t.spec) && !isConverted(req.Runs) {
+		s.needsKeys = true
+		s.addBytes(req.Runs)
+	}
 	return s
+}
+
+func isConverted(runs string) bool {
+	for run := range runstore.Each(runs) {
+		for f := range run.EachFile() {
+			if !predicate.IsConverted(f.Bounds) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// addBytes is for a summary whose column digest other rows may have, as the int64 -1 has that of the uint32 4294967295.
+func (s *summary) addBytes(runs string) {
+	if sum := sumRuns(runs); !sum.allHave(runstore.HasChecksum) {
+		return
+	}
+	s.has |= summaryKeys
+	for run := range runstore.Each(runs) {
+		_, bytes := contentOf(run, 0)
+		s.keys += uint32(mix(xxhash.Sum64String(run.Partition), uint64(run.Window), bytes))
+	}
 }
 
 // keptHashOf returns the hash of an ingest's bytes, for a salvage to compare with a replay's.
@@ -99,9 +128,9 @@ func summaryOfRuns(req *wire.Result) summary {
 // addKeys is for a summary that goes by checksums.
 func (s *summary) addKeys(req *wire.Result) {
 	s.has |= summaryKeys
-	if s.weakChecksums && req.InputsHash == 0 {
+	if s.needsKeys && req.InputsHash == 0 {
 		s.has &^= summaryRuns
-	} else if s.weakChecksums {
+	} else if s.needsKeys {
 		s.keys = uint32(mix(req.InputsHash))
 	}
 	var f File
@@ -184,7 +213,7 @@ func (s summary) compare(replay summary) (difference string, alike bool) {
 		return "other rows than these", false
 	case both&summaryCells != 0 && replay.cells != s.cells:
 		return "other cells to add to or to replace than these", false
-	case replay.weakChecksums && both&summaryKeys == 0:
+	case replay.needsKeys && both&summaryKeys == 0:
 		return "", false
 	}
 	return "", both&summaryRuns != 0 && (replay.has^s.has)&^summaryKeys == 0 && replay.runs == s.runs && (both&summaryKeys == 0 || replay.keys == s.keys)

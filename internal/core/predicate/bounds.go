@@ -96,6 +96,21 @@ func BoundsOf(packed, column string) (_ Bounds, ok bool) {
 	return Bounds{}, false
 }
 
+// The mark of a converted file is the bounds of a column that it lacks, and that no table can have. Every release keeps it.
+const markColumn = "\xff"
+
+// MarkConverted adds a writer's word that it has stored a file's rows in the table's types. So plain text has no categories,
+// and the file has no column digest that other values had in a narrower type.
+func MarkConverted(packed []byte, rows uint64) []byte {
+	return Bounds{Column: markColumn, Nulls: rows}.Append(packed)
+}
+
+// IsConverted reports whether bounds have the mark of [MarkConverted].
+func IsConverted(packed string) bool {
+	_, ok := BoundsOf(packed, markColumn)
+	return ok
+}
+
 // ValidBounds reports whether packed bounds can all be read, and could be those of a file of that many rows.
 func ValidBounds(packed string, rows uint64) bool {
 	for r := (boundsReader{rest: packed}); r.rest != ""; {
