@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"time"
 
@@ -41,8 +42,8 @@ func ExportWithoutCluster(ctx context.Context, from Backups, to io.Writer, o Exp
 	if err := remote.MayChangeAlone(in, from.AcceptDataLoss); err != nil && !o.Unpaused {
 		return ExportReport{}, markf(ErrFilesNotKept, "nothing was exported: %w", err)
 	}
-	return o.exportBackup(ctx, vault, in, to, readDeletions(vault, in), func(lent tableIDs) error {
-		if err := lent.refuseHandedOver(vault.HandedOver(ctx, in)); err != nil {
+	return o.exportBackup(ctx, vault, in, to, readDeletions(vault, in), func(lent loan) error {
+		if err := lent.refuseHandedOver(vault.PresentTables(ctx, in)); err != nil {
 			return err
 		}
 		return vault.ExportAlone(ctx, in)
@@ -68,8 +69,8 @@ func (o ExportOptions) exportHeldBackup(ctx context.Context, conn *connection, t
 			return ExportReport{}, err
 		}
 	}
-	return o.exportBackup(ctx, vault, in, to, askDeletions(conn, tables...), func(lent tableIDs) error {
-		if err := lent.refuseHandedOver(conn.handedOver(ctx)); err != nil {
+	return o.exportBackup(ctx, vault, in, to, askDeletions(conn, tables...), func(lent loan) error {
+		if err := lent.refuseHandedOver(conn.presentTables(ctx)); err != nil {
 			return err
 		}
 		keeping, cancel := conn.Bound(ctx)
@@ -78,32 +79,57 @@ func (o ExportOptions) exportHeldBackup(ctx context.Context, conn *connection, t
 			return err
 		}
 		// A table's export that this misses will see the backup's mark, and only lend its files.
-		return lent.refuseHandedOver(conn.handedOver(ctx))
+		return lent.refuseHandedOver(conn.presentTables(ctx))
 	})
 }
 
-func (c *connection) handedOver(ctx context.Context) ([]*tampv1.Table, error) {
+// presentTables includes the dropped ones that were handed over.
+func (c *connection) presentTables(ctx context.Context) ([]*tampv1.Table, error) {
+	live, err := c.FindTables(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
 	ctx, cancel := c.Bound(ctx)
 	defer cancel()
-	return c.ListHandedOver(ctx)
+	handedOver, err := c.ListHandedOver(ctx)
+	return append(live, handedOver...), err
 }
 
-type tableIDs map[uint64]bool
+// A loan is the tables that a backup's export names, by id.
+type loan map[uint64]lentTable
 
-// refuseHandedOver is given the cluster's present tables.
-func (lent tableIDs) refuseHandedOver(present []*tampv1.Table, err error) error {
+type lentTable struct {
+	name        string
+	incarnation uint32
+	hasImported bool
+}
+
+// refuseHandedOver is given the cluster's present tables. An undo or a recovery frees imported paths, which another table may then have taken.
+func (lent loan) refuseHandedOver(present []*tampv1.Table, err error) error {
+	var handedOver *tampv1.Table
+	keepsPaths := map[uint64]bool{}
 	for _, t := range present {
-		if lent[t.Id] && t.HandedOver() {
+		was, isLent := lent[t.Id]
+		if isLent && t.HandedOver() {
 			return fmt.Errorf("table %q was exported itself, so an importer may delete its files: name the other tables", t.Spec.Name)
+		}
+		if keepsPaths[t.Id] = t.Incarnation == was.incarnation; t.HandedOver() {
+			handedOver = t
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(lent)) {
+		if handedOver != nil && lent[id].hasImported && !keepsPaths[id] {
+			return fmt.Errorf(`the files that table %q had imported may now be those of exported table %q, so an importer may delete them: `+
+				`export a new backup, or name the other tables`, lent[id].name, handedOver.Spec.Name)
 		}
 	}
 	return err
 }
 
 // exportBackup holds one shard in memory at a time. It calls keep, to mark the backup, before it ends the manifest.
-func (o ExportOptions) exportBackup(ctx context.Context, vault *backup.Vault, in backup.Info, to io.Writer, deletions presentDeletions, keep func(tableIDs) error) (ExportReport, error) {
+func (o ExportOptions) exportBackup(ctx context.Context, vault *backup.Vault, in backup.Info, to io.Writer, deletions presentDeletions, keep func(loan) error) (ExportReport, error) {
 	w := manifest.NewWriter(to)
-	exported, ids := map[string]bool{}, tableIDs{}
+	exported, lent := map[string]bool{}, loan{}
 	report := ExportReport{Backup: in.ID.String()}
 	for shard := range in.Shards {
 		state, err := vault.Load(ctx, in, shard)
@@ -129,7 +155,7 @@ func (o ExportOptions) exportBackup(ctx context.Context, vault *backup.Vault, in
 			if undone != nil {
 				report.Undone = append(report.Undone, undone)
 			}
-			ids[uint64(t.ID())] = true
+			lent[uint64(t.ID())] = lentTable{name, image.Info().GetIncarnation(), image.HasImportedFiles()}
 			exported[name], report.Tables, report.Files = true, report.Tables+1, report.Files+t.Info().GetFiles()
 		}
 	}
@@ -139,7 +165,7 @@ func (o ExportOptions) exportBackup(ctx context.Context, vault *backup.Vault, in
 		}
 	}
 	if !o.Unpaused {
-		if err := keep(ids); err != nil {
+		if err := keep(lent); err != nil {
 			return ExportReport{}, markf(ErrFilesNotKept, "the manifest is incomplete: cannot keep the backup from expiring: %w", err)
 		}
 	}

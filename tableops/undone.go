@@ -22,14 +22,14 @@ func (deletionsOf presentDeletions) undoneBy(ctx context.Context, past *catalog.
 	return nil, err
 }
 
-// askDeletions asks a cluster, except about those of some tables that it has listed as having had no deletion.
+// askDeletions asks a cluster, except about those of some tables that it has listed as having had no deletion. A recovery could hide one.
 func askDeletions(conn *connection, listed ...*tampv1.Table) presentDeletions {
-	without := map[uint64]bool{}
+	byID := map[uint64]*tampv1.Table{}
 	for _, t := range listed {
-		without[t.GetId()] = t.GetLastDeletion() == 0
+		byID[t.GetId()] = t
 	}
 	return func(ctx context.Context, past *catalog.Image) (*tampv1.DeletionList, error) {
-		if without[uint64(past.ID())] {
+		if t := byID[uint64(past.ID())]; t != nil && t.LastDeletion == 0 && t.Incarnation == past.Info().GetIncarnation() {
 			return nil, nil
 		}
 		ctx, cancel := conn.Bound(ctx)

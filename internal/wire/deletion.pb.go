@@ -350,8 +350,9 @@ type Deletions struct {
 	Salvaged bool `protobuf:"varint,10,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
 	// From level 4: a file that was read for this deletion, or a later one, has no unused category.
 	// That holds until the table has dropped more columns than so many.
-	SweptFrom     uint64 `protobuf:"varint,20,opt,name=swept_from,json=sweptFrom,proto3" json:"swept_from,omitempty"`
-	SweptDrops    uint64 `protobuf:"varint,21,opt,name=swept_drops,json=sweptDrops,proto3" json:"swept_drops,omitempty"`
+	SweptFrom     uint64                 `protobuf:"varint,20,opt,name=swept_from,json=sweptFrom,proto3" json:"swept_from,omitempty"`
+	SweptDrops    uint64                 `protobuf:"varint,21,opt,name=swept_drops,json=sweptDrops,proto3" json:"swept_drops,omitempty"`
+	Abandoned     *v1.AbandonedDeletions `protobuf:"bytes,60,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -475,6 +476,13 @@ func (x *Deletions) GetSweptDrops() uint64 {
 		return x.SweptDrops
 	}
 	return 0
+}
+
+func (x *Deletions) GetAbandoned() *v1.AbandonedDeletions {
+	if x != nil {
+		return x.Abandoned
+	}
+	return nil
 }
 
 // From level 4: the shard's tables that were restored from others, by rising id.
@@ -727,7 +735,7 @@ const file_internal_wire_deletion_proto_rawDesc = "" +
 	"\ffirst_window\x18\x02 \x01(\x12R\vfirstWindow\x12%\n" +
 	"\x0elast_partition\x18\x03 \x01(\tR\rlastPartition\x12\x1f\n" +
 	"\vlast_window\x18\x04 \x01(\x12R\n" +
-	"lastWindow\"\xd2\x03\n" +
+	"lastWindow\"\x8d\x04\n" +
 	"\tDeletions\x12%\n" +
 	"\x0ejoined_version\x18\x1e \x01(\x04R\rjoinedVersion\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12!\n" +
@@ -744,7 +752,8 @@ const file_internal_wire_deletion_proto_rawDesc = "" +
 	"\n" +
 	"swept_from\x18\x14 \x01(\x04R\tsweptFrom\x12\x1f\n" +
 	"\vswept_drops\x18\x15 \x01(\x04R\n" +
-	"sweptDrops\"+\n" +
+	"sweptDrops\x129\n" +
+	"\tabandoned\x18< \x01(\v2\x1b.tamp.v1.AbandonedDeletionsR\tabandoned\"+\n" +
 	"\x06Copies\x12!\n" +
 	"\x03all\x18\x01 \x03(\v2\x0f.tamp.wire.CopyR\x03all\"M\n" +
 	"\x04Copy\x12(\n" +
@@ -776,17 +785,18 @@ func file_internal_wire_deletion_proto_rawDescGZIP() []byte {
 
 var file_internal_wire_deletion_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_wire_deletion_proto_goTypes = []any{
-	(*DeleteRows)(nil),       // 0: tamp.wire.DeleteRows
-	(*DeletionProgress)(nil), // 1: tamp.wire.DeletionProgress
-	(*DeletionCount)(nil),    // 2: tamp.wire.DeletionCount
-	(*CellRange)(nil),        // 3: tamp.wire.CellRange
-	(*Deletions)(nil),        // 4: tamp.wire.Deletions
-	(*Copies)(nil),           // 5: tamp.wire.Copies
-	(*Copy)(nil),             // 6: tamp.wire.Copy
-	(*SavedDeletion)(nil),    // 7: tamp.wire.SavedDeletion
-	(*v1.Deletion)(nil),      // 8: tamp.v1.Deletion
-	(*v1.RowFilter)(nil),     // 9: tamp.v1.RowFilter
-	(*v1.TableCopy)(nil),     // 10: tamp.v1.TableCopy
+	(*DeleteRows)(nil),            // 0: tamp.wire.DeleteRows
+	(*DeletionProgress)(nil),      // 1: tamp.wire.DeletionProgress
+	(*DeletionCount)(nil),         // 2: tamp.wire.DeletionCount
+	(*CellRange)(nil),             // 3: tamp.wire.CellRange
+	(*Deletions)(nil),             // 4: tamp.wire.Deletions
+	(*Copies)(nil),                // 5: tamp.wire.Copies
+	(*Copy)(nil),                  // 6: tamp.wire.Copy
+	(*SavedDeletion)(nil),         // 7: tamp.wire.SavedDeletion
+	(*v1.Deletion)(nil),           // 8: tamp.v1.Deletion
+	(*v1.RowFilter)(nil),          // 9: tamp.v1.RowFilter
+	(*v1.AbandonedDeletions)(nil), // 10: tamp.v1.AbandonedDeletions
+	(*v1.TableCopy)(nil),          // 11: tamp.v1.TableCopy
 }
 var file_internal_wire_deletion_proto_depIdxs = []int32{
 	8,  // 0: tamp.wire.DeleteRows.deletion:type_name -> tamp.v1.Deletion
@@ -796,16 +806,17 @@ var file_internal_wire_deletion_proto_depIdxs = []int32{
 	7,  // 4: tamp.wire.Deletions.open:type_name -> tamp.wire.SavedDeletion
 	7,  // 5: tamp.wire.Deletions.ended:type_name -> tamp.wire.SavedDeletion
 	8,  // 6: tamp.wire.Deletions.drops:type_name -> tamp.v1.Deletion
-	6,  // 7: tamp.wire.Copies.all:type_name -> tamp.wire.Copy
-	10, // 8: tamp.wire.Copy.shown:type_name -> tamp.v1.TableCopy
-	8,  // 9: tamp.wire.SavedDeletion.shown:type_name -> tamp.v1.Deletion
-	9,  // 10: tamp.wire.SavedDeletion.filter:type_name -> tamp.v1.RowFilter
-	3,  // 11: tamp.wire.SavedDeletion.left:type_name -> tamp.wire.CellRange
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	10, // 7: tamp.wire.Deletions.abandoned:type_name -> tamp.v1.AbandonedDeletions
+	6,  // 8: tamp.wire.Copies.all:type_name -> tamp.wire.Copy
+	11, // 9: tamp.wire.Copy.shown:type_name -> tamp.v1.TableCopy
+	8,  // 10: tamp.wire.SavedDeletion.shown:type_name -> tamp.v1.Deletion
+	9,  // 11: tamp.wire.SavedDeletion.filter:type_name -> tamp.v1.RowFilter
+	3,  // 12: tamp.wire.SavedDeletion.left:type_name -> tamp.wire.CellRange
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_deletion_proto_init() }

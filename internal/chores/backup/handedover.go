@@ -6,8 +6,8 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// HandedOver returns the tables whose files an importer may delete, by the heads of a backup's chain.
-func (v *Vault) HandedOver(ctx context.Context, in Info) (tables []*tampv1.Table, err error) {
+// PresentTables returns those at the heads of a backup's chain, with the dropped ones whose files an importer may delete.
+func (v *Vault) PresentTables(ctx context.Context, in Info) (tables []*tampv1.Table, err error) {
 	for shard := uint32(0); shard < in.Shards && in.Chain != 0; shard++ {
 		head, _, err := v.folder(in.Chain, shard).LoadHead(ctx)
 		if err != nil {
@@ -16,7 +16,7 @@ func (v *Vault) HandedOver(ctx context.Context, in Info) (tables []*tampv1.Table
 			continue
 		}
 		for t := range head.TablesAfter(0) {
-			if table := t.Info(); table.HandedOver() {
+			if table := t.Info(); !t.Dropped() || table.HandedOver() {
 				tables = append(tables, table)
 			}
 		}

@@ -52,9 +52,9 @@ func (c *Catalog) setCopies(all []*wire.Copy) {
 	copies.set(c, &wire.Copies{All: all})
 }
 
-// noteRevived lists a table that a rewind has put after later ones of its name, since the ids no longer give their order.
-func (c *Catalog) noteRevived(t *Table) {
-	if last := c.droppedIDs.last(t.spec.GetName()); last > t.table && c.Level() >= wire.Level4 {
+// noteRevived lists a table that a rewind has put after its copies, or later ones of its name, since the ids no longer give their order.
+func (c *Catalog) noteRevived(t *Table, wasDropped bool) {
+	if last := max(t.table, c.droppedIDs.last(t.spec.GetName())); (wasDropped || last > t.table) && c.Level() >= wire.Level4 {
 		i, listed := c.findCopy(t.table)
 		revived := t.asListedCopy()
 		revived.Shown.Follows, revived.Shown.Early = uint64(last), c.lineOf(t).Early
@@ -166,12 +166,14 @@ func (c *Catalog) Copies() (all []*tampv1.TableCopy) {
 	return all
 }
 
-// AddCopies adds to a dropped table's list the deletions of those copies that come from it, or followed it under its name.
+// AddCopies adds to a dropped table's list the deletions of those copies that come from it, or followed it under its name,
+// and of any source of its own that has since come back.
 func AddCopies(list *tampv1.DeletionList, name string, id TableID, copies []*tampv1.TableCopy) {
 	bySource, named := map[uint64][]*tampv1.TableCopy{}, map[uint64]bool{}
 	var line []*tampv1.TableCopy
+	sources := sourcesOf(uint64(id), copies)
 	for _, made := range copies {
-		if made.Source == uint64(id) || made.Table == name && follows(made, id) {
+		if made.Source == uint64(id) || made.Table == name && follows(made, id) || made.Follows != 0 && sources[made.Id] {
 			line = append(line, made)
 		} else if made.Id != uint64(id) {
 			bySource[made.Source] = append(bySource[made.Source], made)
@@ -187,6 +189,19 @@ func AddCopies(list *tampv1.DeletionList, name string, id TableID, copies []*tam
 		if !slices.ContainsFunc(made.Deletions, func(d *tampv1.Deletion) bool { return named[d.Request] }) {
 			list.OfSuccessors, list.Unlisted = append(list.OfSuccessors, made.Deletions...), list.Unlisted+made.Unlisted
 		}
+	}
+}
+
+// sourcesOf returns the tables that one was restored from, at any remove. Ids can recur after a loss of history, and so form a circle.
+func sourcesOf(id uint64, copies []*tampv1.TableCopy) map[uint64]bool {
+	sources := map[uint64]bool{}
+	for next := id; ; {
+		i := slices.IndexFunc(copies, func(made *tampv1.TableCopy) bool { return made.Id == next })
+		if i < 0 || copies[i].Source == id || sources[copies[i].Source] {
+			return sources
+		}
+		next = copies[i].Source
+		sources[next] = true
 	}
 }
 

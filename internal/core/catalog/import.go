@@ -148,6 +148,21 @@ func madeByTamp(run *tampv1.Run) bool {
 // DroppedAfterExport is as in a tampv1.Table.
 func (t *tableState) DroppedAfterExport() bool { return t.dropped && t.wasHandedOver }
 
+// HasImportedFiles reports whether any of the table's live files was imported.
+func (im *Image) HasImportedFiles() bool {
+	if im.importedRuns == 0 {
+		return false
+	}
+	for run := range im.Runs {
+		for f := range run.EachFile() {
+			if f.Origin == imported {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // takesImports reports whether the table has never been written to.
 func (t *tableState) takesImports() bool { return t.lastPosition == Position(t.importedRuns) }
 

@@ -114,10 +114,14 @@ func (c *Catalog) revive(old *Table, forgotImports bool) {
 	})
 	t.deletingPaused, t.exported, t.borrowed = now.deletingPaused, now.exported, now.borrowed || old.borrowed
 	t.wasHandedOver = now.wasHandedOver || old.wasHandedOver
+	if now.DroppedAfterExport() { // Its importer may still delete these files.
+		t.deletingPaused, t.exported = true, true
+	}
 	// Readers may have cached something by either.
 	t.version, t.revision = max(now.version, old.version)+1, max(now.revision, old.revision)+1
 	c.reviveKeepers(t, now.deletions.GetEnded(), len(successors) > 0)
-	c.noteRevived(t)
+	c.noteRevived(t, now.dropped)
+	c.noteAbandoned(t, &now)
 }
 
 // changedSuccessors returns, by path, the packed successors that files had in the past, where the present has others.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -31,7 +32,34 @@ func (t *tableState) undoneAmong(present *tampv1.DeletionList) *tampv1.UndoneDel
 		}
 	}
 	undone.Unlisted = last - t.deletions.GetLast() - later + present.GetUnlisted()
+	if abandoned := present.GetAbandoned(); uint64(t.version) < abandoned.GetVersion() {
+		for _, d := range abandoned.Deletions {
+			if d.Number > t.deletions.GetForgotten() && indexOfRequest(had, d.Request) < 0 {
+				undone.Deletions = append(undone.Deletions, d)
+			}
+		}
+		undone.Unlisted += abandoned.Unlisted
+	}
 	return undone
+}
+
+// noteAbandoned follows a rewind, given the state that it left. Later backups stay, so the deletions that they lack must too.
+func (c *Catalog) noteAbandoned(t *Table, left *tableState) {
+	earlier := left.deletions.GetAbandoned()
+	if c.Level() < wire.Level4 || earlier == nil && left.deletions.GetLast() == 0 {
+		return
+	}
+	undone, had := t.undoneAmong(&tampv1.DeletionList{Deletions: left.shownDeletions()}), t.allDeletions()
+	abandoned := &tampv1.AbandonedDeletions{Version: earlier.GetVersion()}
+	if len(undone.Deletions) > 0 || undone.Unlisted > 0 {
+		abandoned.Version = uint64(t.version)
+	}
+	all := slices.DeleteFunc(slices.Concat(earlier.GetDeletions(), undone.Deletions), func(d *tampv1.Deletion) bool { return indexOfRequest(had, d.Request) >= 0 })
+	excess := max(0, len(all)-maxEndedDeletions)
+	abandoned.Deletions, abandoned.Unlisted = all[excess:], earlier.GetUnlisted()+undone.Unlisted+uint64(excess)
+	if abandoned.Version != 0 {
+		c.changeDeletions(t).Abandoned = abandoned
+	}
 }
 
 // UndoneByCopy returns the deletions whose rows a copy of this past state may have, given those of the table now.
@@ -49,7 +77,7 @@ func (c *Catalog) ListDeletions(t *Table, nowMs int64) *tampv1.DeletionList {
 }
 
 func (c *Catalog) listDeletions(t *Table, nowMs int64, copies func() []*tampv1.TableCopy) *tampv1.DeletionList {
-	list := &tampv1.DeletionList{Deletions: c.Deletions(t, nowMs)}
+	list := &tampv1.DeletionList{Deletions: c.Deletions(t, nowMs), Abandoned: t.deletions.GetAbandoned()}
 	if !t.dropped {
 		return list
 	}
@@ -71,7 +99,7 @@ const AllCopies TableID = 0
 func (c *Catalog) AllDeletions() map[TableID]*tampv1.DeletionList {
 	all := map[TableID]*tampv1.DeletionList{AllCopies: {Copies: c.Copies()}}
 	for t := range c.TablesAfter(0) {
-		if t.dropped || t.deletions.GetLast() > 0 {
+		if t.dropped || t.deletions.GetLast() > 0 || t.deletions.GetAbandoned() != nil {
 			all[t.table] = c.listDeletions(t, 0, all[AllCopies].GetCopies)
 		}
 		if t.dropped {

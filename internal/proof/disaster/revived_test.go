@@ -17,3 +17,71 @@ func TestADeletionInARevivedTableCountsForItsLaterNamesake(t *testing.T) {
 	r.tamp("table", "drop", "t", "--yes")
 	r.wantFailure("--undo-deletions", "table", "restore", "t", "--backup", second)
 }
+
+func TestADeletionInARevivedTableCountsForItsCopyOfAnotherName(t *testing.T) {
+	r := start(t, oneNode)
+	r.add(r.createTable("t"), "k", "secret")
+	first := r.tamp("backup", "create")
+	r.tamp("table", "drop", "t", "--yes")
+	r.tamp("table", "restore", "t", "--backup", first, "--as", "other")
+	second := r.tamp("backup", "create")
+	r.goBackTo(first)
+	r.tamp("table", "restore", "other", "--backup", second, "--as", "before")
+	r.tamp("table", "delete-rows", "t", "--key", "k", "--yes")
+	r.wantFailure("--undo-deletions", "table", "restore", "other", "--backup", second)
+}
+
+func TestADeletionThatARestoreUndidCountsForTheBackupsFromBeforeThat(t *testing.T) {
+	r := start(t, oneNode)
+	table := r.createTable("t")
+	first := r.tamp("backup", "create")
+	r.add(table, "k", "secret")
+	second := r.tamp("backup", "create")
+	must(t, r.AddWorkers(1))
+	r.tamp("table", "delete-rows", "t", "--key", "k", "--yes", "--wait")
+	deleted := r.tamp("backup", "create")
+	for _, name := range []string{"once", "twice"} {
+		r.goBackTo(first)
+		r.wantFailure("--undo-deletions", "table", "restore", "t", "--backup", second, "--as", name)
+		r.tamp("table", "restore", "t", "--backup", deleted, "--as", name)
+		r.tamp("table", "restore", "t", "--backup", r.tamp("backup", "create"), "--as", name+"-since")
+	}
+}
+
+func TestATableThatWasHandedOverAndDroppedComesBackAsExported(t *testing.T) {
+	r := start(t, oneNode)
+	r.add(r.createTable("t"), "k", "v")
+	backup := r.tamp("backup", "create")
+	r.tamp("pause", "t", "--merging", "--deleting")
+	r.tamp("export", "t")
+	r.tamp("resume", "t", "--deleting", "--exported")
+	r.tamp("table", "drop", "t", "--yes")
+	r.tamp("backup", "create")
+	r.goBackTo(backup)
+	r.wantFailure("an importer may delete", "export", "t", "--backup", backup)
+	r.wantFailure("exported", "resume", "t", "--deleting")
+	r.tamp("table", "restore", "t", "--backup", backup, "--as", "own")
+	r.wantValues("own", "v")
+	r.tamp("resume", "t", "--deleting", "--exported")
+}
+
+func TestABackupIsNotExportedOnceAnotherTableHasHandedItsFilesOver(t *testing.T) {
+	r := start(t, oneNode)
+	r.add(r.createTable("t"), "k", "v")
+	path := r.liveFiles("t")[0]
+	object := r.store.contents(path)[path]
+	r.store.put(contents{"twice/1.sst": object, "once/1.sst": object})
+	moveIn := func(name string) {
+		r.tamp("table", "create", name)
+		r.tamp("import", "--prefix", name, "--table", name)
+	}
+	moveIn("once")
+	moveIn("twice")
+	backup := r.tamp("backup", "create")
+	r.tamp("import", "--undo", "--prefix", "twice", "--table", "twice")
+	moveIn("twice")
+	r.tamp("pause", "twice", "--merging", "--deleting")
+	r.tamp("export", "twice")
+	r.wantFailure("an importer may delete", "export", "--backup", backup)
+	r.tamp("export", "t", "once", "--backup", backup)
+}

@@ -421,7 +421,8 @@ type DeletionList struct {
 	// How many more of those there were.
 	Unlisted uint64 `protobuf:"varint,3,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
 	// For the members' own use.
-	Copies        []*TableCopy `protobuf:"bytes,4,rep,name=copies,proto3" json:"copies,omitempty"`
+	Copies        []*TableCopy        `protobuf:"bytes,4,rep,name=copies,proto3" json:"copies,omitempty"`
+	Abandoned     *AbandonedDeletions `protobuf:"bytes,5,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -484,6 +485,77 @@ func (x *DeletionList) GetCopies() []*TableCopy {
 	return nil
 }
 
+func (x *DeletionList) GetAbandoned() *AbandonedDeletions {
+	if x != nil {
+		return x.Abandoned
+	}
+	return nil
+}
+
+// Deletions that a cluster's restore has undone. The backups from before that restore may still have their rows.
+type AbandonedDeletions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last 256.
+	Deletions []*Deletion `protobuf:"bytes,1,rep,name=deletions,proto3" json:"deletions,omitempty"`
+	// How many more there were.
+	Unlisted uint64 `protobuf:"varint,2,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
+	// The table's first version after the last such restore.
+	Version       uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbandonedDeletions) Reset() {
+	*x = AbandonedDeletions{}
+	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbandonedDeletions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbandonedDeletions) ProtoMessage() {}
+
+func (x *AbandonedDeletions) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbandonedDeletions.ProtoReflect.Descriptor instead.
+func (*AbandonedDeletions) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_deletion_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *AbandonedDeletions) GetDeletions() []*Deletion {
+	if x != nil {
+		return x.Deletions
+	}
+	return nil
+}
+
+func (x *AbandonedDeletions) GetUnlisted() uint64 {
+	if x != nil {
+		return x.Unlisted
+	}
+	return 0
+}
+
+func (x *AbandonedDeletions) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // A table in a line of restores.
 type TableCopy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -508,7 +580,7 @@ type TableCopy struct {
 
 func (x *TableCopy) Reset() {
 	*x = TableCopy{}
-	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[4]
+	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -520,7 +592,7 @@ func (x *TableCopy) String() string {
 func (*TableCopy) ProtoMessage() {}
 
 func (x *TableCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[4]
+	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -533,7 +605,7 @@ func (x *TableCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableCopy.ProtoReflect.Descriptor instead.
 func (*TableCopy) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_deletion_proto_rawDescGZIP(), []int{4}
+	return file_proto_tamp_v1_deletion_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TableCopy) GetId() uint64 {
@@ -617,7 +689,7 @@ type CancelDeletionRequest struct {
 
 func (x *CancelDeletionRequest) Reset() {
 	*x = CancelDeletionRequest{}
-	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[5]
+	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +701,7 @@ func (x *CancelDeletionRequest) String() string {
 func (*CancelDeletionRequest) ProtoMessage() {}
 
 func (x *CancelDeletionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[5]
+	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +714,7 @@ func (x *CancelDeletionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelDeletionRequest.ProtoReflect.Descriptor instead.
 func (*CancelDeletionRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_deletion_proto_rawDescGZIP(), []int{5}
+	return file_proto_tamp_v1_deletion_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CancelDeletionRequest) GetTable() string {
@@ -672,7 +744,7 @@ type UndoneDeletions struct {
 
 func (x *UndoneDeletions) Reset() {
 	*x = UndoneDeletions{}
-	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[6]
+	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +756,7 @@ func (x *UndoneDeletions) String() string {
 func (*UndoneDeletions) ProtoMessage() {}
 
 func (x *UndoneDeletions) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[6]
+	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +769,7 @@ func (x *UndoneDeletions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoneDeletions.ProtoReflect.Descriptor instead.
 func (*UndoneDeletions) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_deletion_proto_rawDescGZIP(), []int{6}
+	return file_proto_tamp_v1_deletion_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UndoneDeletions) GetTable() string {
@@ -760,12 +832,17 @@ const file_proto_tamp_v1_deletion_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06copies\x18\x03 \x01(\bR\x06copies\x12\x1d\n" +
 	"\n" +
-	"remains_of\x18\x04 \x01(\x04R\tremainsOf\"\xbf\x01\n" +
+	"remains_of\x18\x04 \x01(\x04R\tremainsOf\"\xfa\x01\n" +
 	"\fDeletionList\x12/\n" +
 	"\tdeletions\x18\x01 \x03(\v2\x11.tamp.v1.DeletionR\tdeletions\x126\n" +
 	"\rof_successors\x18\x02 \x03(\v2\x11.tamp.v1.DeletionR\fofSuccessors\x12\x1a\n" +
 	"\bunlisted\x18\x03 \x01(\x04R\bunlisted\x12*\n" +
-	"\x06copies\x18\x04 \x03(\v2\x12.tamp.v1.TableCopyR\x06copies\"\x9f\x02\n" +
+	"\x06copies\x18\x04 \x03(\v2\x12.tamp.v1.TableCopyR\x06copies\x129\n" +
+	"\tabandoned\x18\x05 \x01(\v2\x1b.tamp.v1.AbandonedDeletionsR\tabandoned\"{\n" +
+	"\x12AbandonedDeletions\x12/\n" +
+	"\tdeletions\x18\x01 \x03(\v2\x11.tamp.v1.DeletionR\tdeletions\x12\x1a\n" +
+	"\bunlisted\x18\x02 \x01(\x04R\bunlisted\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\x9f\x02\n" +
 	"\tTableCopy\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x16\n" +
@@ -804,36 +881,39 @@ func file_proto_tamp_v1_deletion_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_tamp_v1_deletion_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_proto_tamp_v1_deletion_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_proto_tamp_v1_deletion_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_proto_tamp_v1_deletion_proto_goTypes = []any{
 	(DeletionState)(0),            // 0: tamp.v1.DeletionState
 	(*DeleteRowsRequest)(nil),     // 1: tamp.v1.DeleteRowsRequest
 	(*Deletion)(nil),              // 2: tamp.v1.Deletion
 	(*ListDeletionsRequest)(nil),  // 3: tamp.v1.ListDeletionsRequest
 	(*DeletionList)(nil),          // 4: tamp.v1.DeletionList
-	(*TableCopy)(nil),             // 5: tamp.v1.TableCopy
-	(*CancelDeletionRequest)(nil), // 6: tamp.v1.CancelDeletionRequest
-	(*UndoneDeletions)(nil),       // 7: tamp.v1.UndoneDeletions
-	(*Cells)(nil),                 // 8: tamp.v1.Cells
-	(*KeyRange)(nil),              // 9: tamp.v1.KeyRange
-	(*Predicate)(nil),             // 10: tamp.v1.Predicate
+	(*AbandonedDeletions)(nil),    // 5: tamp.v1.AbandonedDeletions
+	(*TableCopy)(nil),             // 6: tamp.v1.TableCopy
+	(*CancelDeletionRequest)(nil), // 7: tamp.v1.CancelDeletionRequest
+	(*UndoneDeletions)(nil),       // 8: tamp.v1.UndoneDeletions
+	(*Cells)(nil),                 // 9: tamp.v1.Cells
+	(*KeyRange)(nil),              // 10: tamp.v1.KeyRange
+	(*Predicate)(nil),             // 11: tamp.v1.Predicate
 }
 var file_proto_tamp_v1_deletion_proto_depIdxs = []int32{
-	8,  // 0: tamp.v1.DeleteRowsRequest.cells:type_name -> tamp.v1.Cells
-	9,  // 1: tamp.v1.DeleteRowsRequest.keys:type_name -> tamp.v1.KeyRange
-	10, // 2: tamp.v1.DeleteRowsRequest.where:type_name -> tamp.v1.Predicate
+	9,  // 0: tamp.v1.DeleteRowsRequest.cells:type_name -> tamp.v1.Cells
+	10, // 1: tamp.v1.DeleteRowsRequest.keys:type_name -> tamp.v1.KeyRange
+	11, // 2: tamp.v1.DeleteRowsRequest.where:type_name -> tamp.v1.Predicate
 	0,  // 3: tamp.v1.Deletion.state:type_name -> tamp.v1.DeletionState
-	8,  // 4: tamp.v1.Deletion.cells:type_name -> tamp.v1.Cells
+	9,  // 4: tamp.v1.Deletion.cells:type_name -> tamp.v1.Cells
 	2,  // 5: tamp.v1.DeletionList.deletions:type_name -> tamp.v1.Deletion
 	2,  // 6: tamp.v1.DeletionList.of_successors:type_name -> tamp.v1.Deletion
-	5,  // 7: tamp.v1.DeletionList.copies:type_name -> tamp.v1.TableCopy
-	2,  // 8: tamp.v1.TableCopy.deletions:type_name -> tamp.v1.Deletion
-	2,  // 9: tamp.v1.UndoneDeletions.deletions:type_name -> tamp.v1.Deletion
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	6,  // 7: tamp.v1.DeletionList.copies:type_name -> tamp.v1.TableCopy
+	5,  // 8: tamp.v1.DeletionList.abandoned:type_name -> tamp.v1.AbandonedDeletions
+	2,  // 9: tamp.v1.AbandonedDeletions.deletions:type_name -> tamp.v1.Deletion
+	2,  // 10: tamp.v1.TableCopy.deletions:type_name -> tamp.v1.Deletion
+	2,  // 11: tamp.v1.UndoneDeletions.deletions:type_name -> tamp.v1.Deletion
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_deletion_proto_init() }
@@ -851,7 +931,7 @@ func file_proto_tamp_v1_deletion_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_tamp_v1_deletion_proto_rawDesc), len(file_proto_tamp_v1_deletion_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
