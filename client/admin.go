@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"math"
@@ -10,6 +11,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -153,6 +155,9 @@ func (c *Client) ConfigureWith(ctx context.Context, settings *tampv1.Settings, m
 	}
 	if settings.SizeVT() > 0 {
 		defer c.blocks.forgetAll()
+	}
+	if settings.GetStore().GetEndpoint() != "" {
+		ctx = metadata.AppendToOutgoingContext(ctx, tampv1.MoveHeader, rand.Text())
 	}
 	return change(ctx, c, tampv1.TampClient.Configure, &tampv1.ConfigureRequest{Settings: settings, AllowMissing: move.AllowMissing, OldStoreGone: move.OldStoreGone})
 }

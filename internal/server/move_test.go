@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -66,8 +67,8 @@ func startMoving(t *testing.T, looked func()) *moving {
 	return m
 }
 
-func (m *moving) client() *client.Client {
-	c, err := client.New(client.Config{Addresses: []string{m.node.Address}, Logger: slog.New(slog.DiscardHandler)})
+func (m *moving) client(options ...grpc.DialOption) *client.Client {
+	c, err := client.New(client.Config{Addresses: []string{m.node.Address}, DialOptions: options, Logger: slog.New(slog.DiscardHandler)})
 	check(m.T, err)
 	m.Cleanup(func() { _ = c.Close() })
 	return c
@@ -188,6 +189,72 @@ func TestNoWriteSlipsBetweenTheCheckOfAMoveAndTheMove(t *testing.T) {
 		t.Fatalf("writes during the first and the last check got %v and %v, and the move %v", copied, fenced, err)
 	}
 	check(t, m.write(m.client(), m.new))
+}
+
+// startCutting returns a table of four files, and a client whose every try ends as its second file is looked for.
+func startCutting(t *testing.T, cut func()) (*moving, *client.Client) {
+	var mu sync.Mutex
+	looks, leave := 0, func() {}
+	m := startMoving(t, func() {
+		mu.Lock()
+		defer mu.Unlock()
+		if looks++; looks == 2 {
+			leave()
+		}
+	})
+	for range 4 {
+		check(t, m.write(m.client(), m.old, m.new))
+	}
+	return m, m.client(grpc.WithChainUnaryInterceptor(func(ctx context.Context, method string, in, out any, conn *grpc.ClientConn, call grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		if req, _ := in.(*tampv1.ConfigureRequest); req.GetSettings().GetStore() == nil {
+			return call(ctx, method, in, out, conn, options...)
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		mu.Lock()
+		looks, leave = 0, cancel
+		mu.Unlock()
+		err := call(ctx, method, in, out, conn, options...)
+		if ctx.Err() == nil {
+			return err
+		}
+		cut()
+		return status.Error(codes.Unavailable, "the node seems silent")
+	}))
+}
+
+func TestAMoveEndsThoughNoTryLastsForAWholeLook(t *testing.T) {
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	tries := 0
+	m, c := startCutting(t, func() {
+		if tries++; tries == 20 {
+			giveUp()
+		}
+	})
+	_, err := c.Configure(ctx, &tampv1.Settings{Store: m.to})
+	check(t, err)
+	check(t, m.write(m.client(), m.new))
+}
+
+func TestAMoveTrustsNothingThatAnEarlierCallSaw(t *testing.T) {
+	m := startMoving(t, nil)
+	c := m.client()
+	check(t, errors.Join(m.write(c, m.old, m.new), m.write(c, m.old)))
+	if _, err := c.Configure(t.Context(), &tampv1.Settings{Store: m.to}); err == nil {
+		t.Fatal("the move left a file behind")
+	}
+	from, to := m.old.Store.(*s3store.Store), m.new.Store.(*s3store.Store)
+	check(t, from.Walk(t.Context(), "", func(object s3store.Entry) {
+		if _, err := to.Stat(t.Context(), object.Path); err == nil {
+			check(t, to.Delete(t.Context(), []string{object.Path})[object.Path])
+		} else if strings.HasSuffix(object.Path, "-rows") {
+			check(t, to.Put(t.Context(), object.Path, strings.NewReader("a"), 1))
+		}
+	}))
+	if _, err := c.Configure(t.Context(), &tampv1.Settings{Store: m.to}); err == nil || !strings.Contains(err.Error(), "nothing was changed") {
+		t.Fatalf("a move to a store that has lost the files of the first call gave %v", err)
+	}
 }
 
 func TestAFenceThatWasLeftBehindIsLowered(t *testing.T) {

@@ -20,4 +20,19 @@ That run was repeated on four cores, which took 85 s for its 30 s of load, with 
 - The checks before the files took 9 to 15 s, and the first look for the files had not ended after 20 s. It needs three such looks.
 - Each try lasts only as long as its client's call. The client leaves a node that seems silent, and the next starts from nothing.
 
-Listing a folder for as few as two files, in place of five, was tried and did not help. So this is still open. It needs a move whose progress is in the log. The tries that failed changed nothing.
+Listing a folder for as few as two files, in place of five, was tried and did not help. The tries that failed changed nothing.
+
+A second trace lost 6 s to five short tries. The sixth spent 12 s on the stores, 29 s on shard 0's files alone, 5 s on the other shards', and 4 s on all those files again. Nearly all of that was waiting for listings, one after another.
+
+## Fixed
+
+- The client names its call. Each node keeps, for that name, the checks that passed and each object that it saw in the new store. So no node does the same work twice, and the look behind the fence asks only for new files.
+- The first look covers all shards at once, beside the checks of the stores. Only the last needs the register first.
+- A try that the client had left could lower the next one's fence, which was then refused. A move now raises up to three.
+
+Progress in the log was weighed. It needs a new entry, and could hold only whole shards, while one shard's look was the longest step.
+Keeping progress by the store's address was rejected: an operator may empty the copy between two calls.
+
+**Cost.** Up to 40 MB on a node, for ten minutes. Writes may wait behind three fences. A client of an earlier release names no call, so each of its tries starts from nothing.
+
+**Tests.** `TestAMoveEndsThoughNoTryLastsForAWholeLook`, `TestAMoveRaisesAnotherFenceIfAnEarlierTryLowersItsOwn` and `TestAMoveTrustsNothingThatAnEarlierCallSaw`.

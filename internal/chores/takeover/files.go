@@ -43,14 +43,22 @@ func noteMissing(check *tampv1.StoreCheck, path string) {
 
 // checkFiles looks for every file that some tables and their backups need.
 func (p place) checkFiles(ctx context.Context, images iter.Seq[*catalog.Image]) (*tampv1.StoreCheck, error) {
-	check, _, err := p.rollCall(ctx, images)
+	check, _, err := p.rollCall(ctx, nil, images)
 	return check, err
 }
 
-func (p place) rollCall(ctx context.Context, images iter.Seq[*catalog.Image]) (*tampv1.StoreCheck, *fileset.Set, error) {
+// rollCall leaves out the files that a move has seen, if progress is set.
+func (p place) rollCall(ctx context.Context, progress *Progress, images iter.Seq[*catalog.Image]) (*tampv1.StoreCheck, *fileset.Set, error) {
 	check := &tampv1.StoreCheck{}
-	files, err := collector.RollCall(ctx, p.Env, p.store, func(yield func(string, uint64) bool) {
-		neededBy(images)(func(path string, bytes uint64) bool { check.Files++; return yield(path, bytes) })
+	var store collector.Lister = p.store
+	if progress != nil {
+		store = watchedLister{store, progress}
+	}
+	files, err := collector.RollCall(ctx, p.Env, store, func(yield func(string, uint64) bool) {
+		neededBy(images)(func(path string, bytes uint64) bool {
+			check.Files++
+			return progress.hasSeen(path, bytes) || yield(path, bytes)
+		})
 	})
 	if err != nil {
 		return nil, nil, p.cannotRead(err)
@@ -81,7 +89,7 @@ func (o Operator) CheckShard(ctx context.Context, shard chores.Shard, req *tampv
 		return o.checkUploadsLostTo(ctx, shard, req.GetAdopting(), at)
 	}
 	versions := map[uint64]uint64{}
-	check, files, err := at.rollCall(ctx, func(yield func(*catalog.Image) bool) {
+	check, files, err := at.rollCall(ctx, o.Progress, func(yield func(*catalog.Image) bool) {
 		images(func(image *catalog.Image) bool {
 			id, version := uint64(image.ID()), image.Info().GetVersion()
 			versions[id] = version

@@ -32,8 +32,6 @@ type move struct {
 	req      *tampv1.ConfigureRequest
 	from, to place
 	settings *tampv1.Settings
-	// By shard, the versions of the tables whose files the new store has.
-	checked []map[uint64]uint64
 }
 
 // Move changes the settings, and returns once every shard has arrived in their store. After an error the move
@@ -58,7 +56,8 @@ func (o Operator) Move(ctx context.Context, req *tampv1.ConfigureRequest) (*tamp
 	case change.Revision != seen.GetRevision() || seen.GetStore().GetEndpoint() == "" || to.GetBucket() != seen.GetStore().GetBucket():
 		// Shard 0 refuses it, unless it repeats a change that was made.
 	case to.GetEndpoint() != seen.GetStore().GetEndpoint():
-		m = &move{Operator: o, req: req, settings: seen, checked: make([]map[uint64]uint64, len(views))}
+		m = &move{Operator: o, req: req, settings: seen}
+		m.Progress = cmp.Or(o.Progress, &Progress{})
 		if change.StoreFence, err = m.vet(ctx, views, to); err != nil {
 			if refusal, refused := errors.AsType[Refusal](err); refused {
 				err = "nothing was changed: " + refusal
@@ -96,7 +95,7 @@ func (m *move) copyLastLinks(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	_ = chores.Each(m.Env, len(m.checked), parallelChecks, func(i int) error {
+	_ = chores.Each(m.Env, int(m.Genesis.GetShards()), parallelChecks, func(i int) error {
 		if v, _ := m.ask(ctx, uint32(i)); v != nil && v.chain.Phase() == chainstate.Open && v.store().SameObjects(m.to.location) {
 			_ = m.to.OfShard(v.shard).CopyLinksFrom(ctx, m.from.OfShard(v.shard), v.chain.Owns)
 		}
@@ -148,31 +147,74 @@ func (m *move) vet(ctx context.Context, views []*view, to *tampv1.Store) (fence 
 	if m.to, err = m.open(to, m.settings.GetRoot(), id); err != nil {
 		return 0, err
 	}
-	for _, check := range []func(context.Context, *view) error{m.vetPhase, m.vetLeaving, m.vetArriving} {
-		if err := chores.Each(m.Env, len(views), len(views), func(i int) error { return check(ctx, views[i]) }); err != nil {
-			return 0, err
-		}
-	}
-	if err := chain.CheckContract(ctx, m.Env, m.to.store, m.to.Root); err != nil {
-		return 0, refusef("%s cannot hold the cluster's history: %v", to.GetEndpoint(), err)
-	}
-	if m.req.GetAllowMissing() {
-		return 0, m.announce(ctx)
-	}
-	if err := m.vetFiles(ctx); err != nil {
+	if err := chores.Each(m.Env, len(views), len(views), func(i int) error { return m.vetPhase(views[i]) }); err != nil {
 		return 0, err
 	}
-	fence = cluster.RaisedFence(m.settings)
-	if _, err = m.configure(ctx, &tampv1.Settings{StoreFence: fence}); err == nil {
-		err = m.vetFiles(ctx)
+	// A busy store is slow to answer both, so they wait for it together.
+	looking, stopLooking := context.WithCancel(ctx)
+	defer stopLooking()
+	err = chores.Each(m.Env, 2, 2, func(i int) (err error) {
+		if i == 1 {
+			return m.firstLook(looking)
+		} else if err = m.vetStores(ctx, views); err != nil {
+			stopLooking()
+		}
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	if !m.req.GetAllowMissing() {
+		fence, err = m.lookBehindFence(ctx)
 	}
 	if err == nil {
 		err = m.announce(ctx)
 	}
-	if err != nil {
+	if err != nil && fence != 0 {
 		_ = m.LowerFence(context.WithoutCancel(ctx), fence) // Shard 0's leader does it too, later.
 	}
 	return fence, err
+}
+
+func (m *move) vetStores(ctx context.Context, views []*view) error {
+	leaving := func(i int) error {
+		return m.Progress.once("leaving", i, func() error { return m.vetLeaving(ctx, views[i]) })
+	}
+	if err := chores.Each(m.Env, len(views), len(views), leaving); err != nil {
+		return err
+	}
+	if err := chores.Each(m.Env, len(views), len(views), func(i int) error { return m.vetArriving(ctx, views[i]) }); err != nil {
+		return err
+	}
+	if err := m.Progress.once("contract", 0, func() error { return chain.CheckContract(ctx, m.Env, m.to.store, m.to.Root) }); err != nil {
+		return refusef("%s cannot hold the cluster's history: %v", m.to.location.GetEndpoint(), err)
+	}
+	return nil
+}
+
+// A fence falls if the look is slow, or if a try that the client has left lowers it. So many are raised.
+const maxFences = 3
+
+// lookBehindFence returns the count of its last fence, even with an error.
+func (m *move) lookBehindFence(ctx context.Context) (fence uint64, err error) {
+	settings := m.settings
+	for range maxFences {
+		fence = cluster.RaisedFence(settings)
+		if _, err := m.configure(ctx, &tampv1.Settings{StoreFence: fence}); err != nil {
+			return fence, err
+		}
+		if err := m.lastLook(ctx); err != nil {
+			return fence, err
+		}
+		now, err := m.ask(ctx, catalog.ClusterShard)
+		if err != nil {
+			return fence, err
+		}
+		if settings = now.record.GetSettings(); settings.GetStoreFence() == fence || settings.GetRevision() != m.settings.GetRevision() {
+			break
+		}
+	}
+	return fence, nil
 }
 
 // announce is the last step before the decision. From then on, no recovery takes the new store's copy of the chain for all of it.
@@ -183,7 +225,7 @@ func (m *move) announce(ctx context.Context) error {
 	return nil
 }
 
-func (m *move) vetPhase(_ context.Context, v *view) error {
+func (m *move) vetPhase(v *view) error {
 	switch stage := v.chain.GetStage(); {
 	case v.chain.GetRival() != nil:
 	case isMoving(v) && !m.req.GetOldStoreGone():
@@ -215,7 +257,7 @@ func (m *move) vetLeaving(ctx context.Context, v *view) error {
 		return err
 	}
 	if now, _ := m.ask(ctx, v.shard); now != nil && now.chain.Phase() != chainstate.Open {
-		return cmp.Or(m.vetPhase(ctx, now), err)
+		return cmp.Or(m.vetPhase(now), err)
 	}
 	return refusef("the present store must record the move, and does not take a link: %s. If it is gone for good, add --old-store-gone", reasonOf(err))
 }
@@ -280,25 +322,36 @@ func (p place) links(ctx context.Context, shard uint32) (links []chain.Name, err
 	return links, err
 }
 
-// vetFiles refuses a store that lacks a file or a backup. Behind the fence no tag settles, so one that is running ends in the new store.
-func (m *move) vetFiles(ctx context.Context) error {
-	const advice = "%s. Check the address, or finish copying the bucket. To give up what it lacks, add --allow-missing"
-	look := func(i int) error {
-		check, err := m.CheckStore(ctx, &tampv1.CheckStoreRequest{Shard: uint32(i), Store: m.to.location, Checked: m.checked[i]})
-		switch {
-		case err != nil:
-			return err
-		case check.GetMissingFiles() > 0:
-			return refusef(advice, m.to.lack(check))
-		case len(check.GetMissingBackups()) > 0:
-			return refusef(advice, fmt.Sprintf("%s lacks the backup %s", m.to.location.GetEndpoint(), check.GetMissingBackups()[0]))
-		}
-		m.checked[i] = check.GetChecked()
+func (m *move) firstLook(ctx context.Context) error {
+	if m.req.GetAllowMissing() {
 		return nil
 	}
+	return chores.Each(m.Env, int(m.Genesis.GetShards()), parallelChecks, func(i int) error {
+		return m.Progress.once("files", i, func() error { return m.vetFiles(ctx, i) })
+	})
+}
+
+// lastLook is made behind the fence. No tag settles there, so one that is running ends in the new store.
+func (m *move) lastLook(ctx context.Context) error {
 	// The register comes first, so that the other shards have their parts of every backup that it has finished.
-	if err := look(catalog.BackupShard); err != nil {
+	if err := m.vetFiles(ctx, catalog.BackupShard); err != nil {
 		return err
 	}
-	return chores.Each(m.Env, len(m.checked)-1, parallelChecks, func(i int) error { return look(i + 1) })
+	return chores.Each(m.Env, int(m.Genesis.GetShards())-1, parallelChecks, func(i int) error { return m.vetFiles(ctx, i+1) })
+}
+
+// vetFiles refuses a store that lacks a shard's file or backup.
+func (m *move) vetFiles(ctx context.Context, shard int) error {
+	const advice = "%s. Check the address, or finish copying the bucket. To give up what it lacks, add --allow-missing"
+	check, err := m.CheckStore(ctx, &tampv1.CheckStoreRequest{Shard: uint32(shard), Store: m.to.location, Checked: m.Progress.versionsOf(shard)})
+	switch {
+	case err != nil:
+		return err
+	case check.GetMissingFiles() > 0:
+		return refusef(advice, m.to.lack(check))
+	case len(check.GetMissingBackups()) > 0:
+		return refusef(advice, fmt.Sprintf("%s lacks the backup %s", m.to.location.GetEndpoint(), check.GetMissingBackups()[0]))
+	}
+	m.Progress.checked.Store(shard, check.GetChecked())
+	return nil
 }

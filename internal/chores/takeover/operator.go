@@ -39,7 +39,7 @@ type Store interface {
 	Now(ctx context.Context, prefix string) (time.Time, error)
 }
 
-// An Operator runs the procedures. It remembers nothing.
+// An Operator runs the procedures. It remembers nothing but Progress.
 type Operator struct {
 	Env chores.Env
 	// These three are nil on a node that is in no cluster, where only CheckRestore works.
@@ -53,6 +53,8 @@ type Operator struct {
 	AskStrangers func(ctx context.Context, addresses []string) []*tampv1.NodeStatus
 	// MembersKnow, if it is set, is a level that every member's release knows. A restore may rise to it.
 	MembersKnow uint32
+	// Progress, if it is set, is that of the move which Move or CheckShard is called for.
+	Progress *Progress
 	// Unwatched leaves out the wait for another cluster's links, on which no rule relies.
 	Unwatched bool
 }

@@ -2,6 +2,7 @@ package takeover_test
 
 import (
 	"context"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -51,5 +52,33 @@ func TestABackupThatIsRunningAtAMovesFenceEndsInTheNewStore(t *testing.T) {
 		if err != nil {
 			c.T.Fatalf("the new store lacks the backup: %v", err)
 		}
+	})
+}
+
+func TestAMoveRaisesAnotherFenceIfAnEarlierTryLowersItsOwn(t *testing.T) {
+	old, other, moved := onebox.NewStore(), onebox.NewStore(), &tampv1.Store{Endpoint: "http://new.invalid"}
+	inCluster(t, onebox.Options{Stores: map[string]*onebox.Store{onebox.Endpoint: old, moved.Endpoint: other}}, func(c onebox.Table) {
+		moveBeside := func(unfenced func()) error {
+			time.Sleep(aWhile)
+			other.Mount(old.Copy())
+			o := operatorOf(c.Cluster)
+			check, looks := o.CheckStore, 0
+			o.CheckStore = func(ctx context.Context, req *tampv1.CheckStoreRequest) (*tampv1.StoreCheck, error) {
+				found, err := check(ctx, req)
+				if req.GetShard() == c.Genesis.GetShards()-1 {
+					if looks++; looks == 2 {
+						unfenced()
+					}
+				}
+				return found, err
+			}
+			_, err := o.Move(c.T.Context(), &tampv1.ConfigureRequest{Settings: &tampv1.Settings{Store: moved}})
+			return err
+		}
+		lower := func(fence uint64) { must(c.T, operatorOf(c.Cluster).LowerFence(c.T.Context(), fence)) }
+		if err := moveBeside(func() { lower(1); c.Ingest(1) }); err == nil || !strings.Contains(err.Error(), "lacks files") {
+			c.T.Errorf("with a commit between two fences, the move gave %v", err)
+		}
+		must(c.T, moveBeside(func() { lower(5) }))
 	})
 }

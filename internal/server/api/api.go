@@ -53,6 +53,7 @@ type Service struct {
 	decoded      intake.Budget
 	pasts        pastCache
 	watch        watch
+	lastMove     lastMove
 	// originals is the last list of credentials that shard 0 gave.
 	originals atomic.Pointer[tampv1.CredentialList]
 }

@@ -32,11 +32,7 @@ func (s *Service) Configure(ctx context.Context, req *tampv1.ConfigureRequest) (
 		return nil, err
 	}
 	if req.GetSettings().GetStore().GetEndpoint() != "" {
-		if err := s.knowsIfCopy(ctx); err != nil {
-			return nil, err
-		}
-		settings, err := s.Operator().Move(ctx, req)
-		return settings, statusOfProcedure(ctx, err)
+		return s.moveStore(ctx, req)
 	}
 	if cluster.ChangesSettings(req.Settings) && req.Settings.Revision == 0 {
 		seen, err := s.Configure(ctx, &tampv1.ConfigureRequest{})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/tamp/internal/chores"
@@ -86,6 +87,11 @@ func (s *Service) CheckRestore(ctx context.Context, req *tampv1.CheckRestoreRequ
 
 // CheckStore implements tampv1.TampServer.
 func (s *Service) CheckStore(ctx context.Context, req *tampv1.CheckStoreRequest) (*tampv1.StoreCheck, error) {
+	return s.checkStoreFor(ctx, moveOf(ctx), req)
+}
+
+// checkStoreFor leaves out the files that this node has found for a move, if one is named.
+func (s *Service) checkStoreFor(ctx context.Context, move string, req *tampv1.CheckStoreRequest) (*tampv1.StoreCheck, error) {
 	genesis, err := s.genesis()
 	switch {
 	case err != nil:
@@ -93,11 +99,13 @@ func (s *Service) CheckStore(ctx context.Context, req *tampv1.CheckStoreRequest)
 	case req.GetShard() >= genesis.GetShards():
 		return nil, badRequest(errors.New("there is no such shard"))
 	case s.node.Hosts(req.GetShard()) || relayed(ctx) != "":
-		check, err := s.Operator().CheckShard(ctx, ownShard{s, req.GetShard()}, req)
+		operator := s.Operator()
+		operator.Progress = s.lastMove.progressOf(move, req.GetStore())
+		check, err := operator.CheckShard(ctx, ownShard{s, req.GetShard()}, req)
 		return check, statusOfProcedure(ctx, err)
 	}
 	// This is no ordinary relay, which gives up on a replica that is silent for a second.
-	err = errNoLeader
+	ctx, err = metadata.AppendToOutgoingContext(ctx, tampv1.MoveHeader, move), errNoLeader
 	for _, member := range s.node.Placement().Hosts(req.GetShard()) {
 		var check *tampv1.StoreCheck
 		if check, err = tampv1.NewTampClient(s.node.Conn(member)).CheckStore(markRelayed(ctx, req.GetShard()), req); status.Code(err) != codes.Unavailable {

@@ -14,6 +14,10 @@ const ClusterHeader = "tamp-cluster"
 // credentials divides its limit on leases between clients, and tells them apart by this, or else by their addresses.
 const ClientHeader = "tamp-client"
 
+// MoveHeader is an optional gRPC header with any text that is unique to one call that moves the store.
+// A try that repeats it is spared the checks that its node has made for the others.
+const MoveHeader = "tamp-move"
+
 // MembersHeader is on every HTTP answer of the API. It changes whenever the members do, which tells a client to ask for their addresses.
 const MembersHeader = "tamp-members"
 
