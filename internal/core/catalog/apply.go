@@ -103,7 +103,7 @@ func (c *Catalog) applyStep(s *step) *wire.Outcome {
 
 func (c *Catalog) beginEntry(timeMs, ageMs int64) {
 	c.entries++
-	c.hiddenWork, c.cut, c.compare = 0, nil, false
+	c.hiddenWork, c.cut, c.compare, c.digests.inEntry = 0, nil, false, true
 	if timeMs/sweepSlabsEveryMs > c.timeMs/sweepSlabsEveryMs {
 		c.slabPool.BeginSweep()
 	}
@@ -122,6 +122,7 @@ func (c *Catalog) endEntry() {
 	if c.cut != nil {
 		c.linkNamed(c.cut)
 	}
+	c.digests.sealTables()
 }
 
 func noTable(name string) *wire.Outcome {

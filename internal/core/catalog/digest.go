@@ -27,7 +27,9 @@ type digests struct {
 	// The sum over the tables, each as of the last digest. Those in changed have moved on since.
 	tables    uint64
 	changed   []*Table
-	revisited TableID // The last. Replicas differ in this, since a sound table's hash stays the same.
+	revisited TableID  // The last. Replicas differ in this, since a sound table's hash stays the same.
+	unsealed  []*Table // Those that the entry in progress has changed.
+	inEntry   bool
 	leases    uint64
 	buf       []byte
 }
@@ -75,8 +77,12 @@ func flagBits(flags ...bool) (word uint64) {
 	return word
 }
 
+func (t *tableState) flags() uint64 {
+	return flagBits(t.dropped, t.mergingPaused, t.deletingPaused, t.exported, t.importing)
+}
+
 func (t *tableState) digest() uint64 {
-	return mix(uint64(t.table), uint64(t.version), t.revision, uint64(t.lastPosition), flagBits(t.dropped, t.mergingPaused, t.deletingPaused, t.exported, t.importing),
+	return mix(uint64(t.table), uint64(t.version), t.revision, uint64(t.lastPosition), t.flags(),
 		t.runs.Digest(), t.producerSum, t.garbage.Digest(), t.garbage.Collected(), t.garbage.Totals().Files, t.garbage.Totals().HeldFiles, t.unneeded.Totals().Files,
 		t.kept.files, uint64(len(t.runs.Marks)), uint64(t.jobs), uint64(t.retention.GetCutoff()))
 }

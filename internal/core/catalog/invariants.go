@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -53,6 +54,9 @@ func (c *Catalog) check() error {
 func (c *Catalog) checkTable(t *Table) error {
 	if err := cmp.Or(t.checkOrder(), t.runs.Verify(), c.checkDeletions(t)); err != nil {
 		return err
+	}
+	if c.breaksSeal(t) {
+		return errors.New("it has changed without being touched first")
 	}
 	if size, pairs := t.measure(); size != t.size || pairs != t.pairs {
 		return fmt.Errorf("it holds %+v in %d pairs, but counts %+v in %d", size, pairs, t.size, t.pairs)

@@ -2,12 +2,14 @@ package catalog
 
 import "testing"
 
+var flips = map[string]func(*Table){
+	"version": func(table *Table) { table.version ^= 4 },
+	"spec":    func(table *Table) { table.Spec().MergeRule ^= 2 },
+	"flag":    func(table *Table) { table.exported = true },
+}
+
 func TestAFlippedBitInAQuietTableShowsBeforeAnyComparison(t *testing.T) {
-	for name, flip := range map[string]func(*Table){
-		"version": func(table *Table) { table.version ^= 4 },
-		"spec":    func(table *Table) { table.Spec().MergeRule ^= 2 },
-		"flag":    func(table *Table) { table.exported = true },
-	} {
+	for name, flip := range flips {
 		c := New(0, 1, nil)
 		applyLines(t, c, `create_table {spec {name: "t" format: "f"}}`)
 		table := c.Table("t")
@@ -19,6 +21,22 @@ func TestAFlippedBitInAQuietTableShowsBeforeAnyComparison(t *testing.T) {
 		}
 		if flip(table); !c.HasChangedInMemory(table) {
 			t.Errorf("its %s has changed unseen", name)
+		}
+	}
+}
+
+func TestAFlippedBitInABusyTableShowsBeforeAnyComparison(t *testing.T) {
+	for name, flip := range flips {
+		c := New(0, 1, nil)
+		applyLines(t, c, `create_table {spec {name: "t" format: "f"}}`)
+		table := c.Table("t")
+		c.Apply(ingestOf(c, 1, 1, 0))
+		flip(table)
+		atOnce := c.HasChangedInMemory(table)
+		c.Apply(ingestOf(c, 1, 1, 0))
+		afterEntry := c.HasChangedInMemory(table)
+		if c.Digest(); !atOnce || !afterEntry || !c.HasChangedInMemory(table) {
+			t.Errorf("the change of its %s shows at once: %t, after an entry: %t, after a digest: %t", name, atOnce, afterEntry, c.HasChangedInMemory(table))
 		}
 	}
 }

@@ -35,6 +35,7 @@ type Table struct {
 	unsaved    bool     // It is in the catalog's unsaved list.
 	shelved    bool     // Its shelf has its header as it is.
 	asleep     bool     // It is not the catalog's own, and must not change.
+	seal       seal
 	tableState
 }
 
@@ -270,6 +271,7 @@ func (c *Catalog) addTable(id TableID, spec *tampv1.TableSpec) *Table {
 func (c *Catalog) touch(t *Table) {
 	undoing.of(c).noteTable(t)
 	t.used = true
+	c.digests.unseal(t)
 	if !t.undigested {
 		t.undigested = true
 		c.digests.changed = append(c.digests.changed, t)
