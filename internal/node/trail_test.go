@@ -168,3 +168,49 @@ func TestAnAnnexThatDoesNotFitGivesWayToALaterOne(t *testing.T) {
 	c.lengthenTrail(n)
 	c.checkTrail(n)
 }
+
+// mendedAfter damages a node's snapshot, beside some other harm, and waits until it has another's.
+func (c *testCluster) mendedAfter(n *testNode, harm func()) {
+	c.check(n)
+	c.crash(n)
+	harm()
+	c.damage(n, "shard-0/*.snapshot")
+	c.start(n)
+	c.check(n)
+}
+
+func (c *testCluster) removeTrail(n *testNode) {
+	for _, path := range annexesOf(n) {
+		must(c.t, os.Remove(path))
+	}
+}
+
+// shortenTrail leaves a node one that can be read, but lacks its start.
+func (c *testCluster) shortenTrail(n *testNode) {
+	c.crash(n)
+	c.removeTrail(n)
+	c.start(n)
+	c.lengthenTrail(n)
+}
+
+func TestACopyMendsTheTrailToo(t *testing.T) {
+	c, _ := inOutage(t)
+	c.needMarkers()
+	rotten, emptied, shortened := c.nodes[0], c.nodes[1], c.nodes[2]
+	c.mendedAfter(rotten, func() { c.damage(rotten, "shard-0/*.annex") })
+	c.checkTrail(rotten)
+	c.mendedAfter(emptied, func() { c.removeTrail(emptied) })
+	c.checkTrail(emptied)
+	c.shortenTrail(shortened)
+	c.mendedAfter(shortened, func() {})
+	c.checkTrail(shortened)
+}
+
+func TestAMendedReplicaKeepsATrailThatIsLongerThanTheDonors(t *testing.T) {
+	c, _ := inOutage(t)
+	c.needMarkers()
+	c.shortenTrail(c.nodes[1])
+	c.shortenTrail(c.nodes[2])
+	c.mendedAfter(c.nodes[0], func() {})
+	c.checkTrail(c.nodes[0])
+}
