@@ -36,13 +36,16 @@ So a quiet table no longer waits for its turn among thousands. That costs a hash
 
 It does not cover a table that has changed in the last seconds, or what is no table's.
 
-## Sealing a busy table between entries (tried, and left out)
+## Sealing a busy table between entries (kept)
 
-Each entry ended by summing the version, revision, last position, flags and spec of the tables that it changed. The next entry or read checked the sum, and a table that failed was no longer read on that replica.
-That caught a flipped version, spec and flag in a busy table, also after a further entry. The catalog's and the planner's tests gave no false alarm.
+Each entry ends by summing the version, revision, last position, flags and spec of the tables that it changed. The next entry or read checks the sum.
+A table that fails is not read on that replica until it restarts, copies a state, or puts the table to sleep. `TestAFlippedBitInABusyTableShowsBeforeAnyComparison`.
 
-A test of restores did. The seal needs every change to follow `touch`, and a rewind clears a flag before it. That catalog serves no reads, but nothing enforces the order elsewhere, and the same slip in a command would stop a table's reads on every replica at once.
-The attempt was not finished. It needs the simulator to check the seal at each `touch`, over many seeds. It would still leave out totals, leases, and damage that is done while an entry applies.
+The first try gave a false alarm in a test of restores. The seal needs every change to follow `touch`, and a rewind clears a flag before it. The same slip in a command would stop a table's reads on every replica at once.
+So a change outside an entry now just removes the seal, and the catalog's invariants include it. With a panic at any broken seal, 1,200 fresh seeds of each of nine kinds passed.
+
+It costs ten multiplications for each table in an entry, 32 bytes for each table that is awake, and a hash of the spec for each read. The whole header is not sealed, since that would marshal it twice for each commit.
+So a busy table's totals and cutoff, leases, and damage that is done while an entry applies, still show only at the next comparison.
 
 ## Why no check on the server can close it
 
