@@ -24,6 +24,7 @@ import (
 
 type sample struct {
 	Name  *string  `parquet:"name,enum,dict"` // Unlike a string, it may have any bytes.
+	Text  *string  `parquet:"text,optional,dict"`
 	Level *float64 `parquet:"level,optional"`
 	Time  uint32   `parquet:"time"`
 	ID    int64    `parquet:"id,delta"`
@@ -32,6 +33,7 @@ type sample struct {
 
 var sampleOrders = map[string]func(a, b sample) int{
 	"name":  func(a, b sample) int { return nullsLast(a.Name, b.Name) },
+	"text":  func(a, b sample) int { return nullsLast(a.Text, b.Text) },
 	"level": func(a, b sample) int { return nullsLast(a.Level, b.Level) },
 	"time":  func(a, b sample) int { return cmp.Compare(a.Time, b.Time) },
 }
@@ -40,8 +42,14 @@ func randomSample(random *rand.Rand, distinct int) sample {
 	// Names share long prefixes, are prefixes of each other, and differ in a trailing zero.
 	stems := []string{"", "a", "abcdef", "abcdefg", "abcdefg\x00", "abcdefghijklmn", "\xff\xff\xff\xff\xff\xff\xff\xff"}
 	s := sample{Time: uint32(random.IntN(distinct)) * 0x4fffffff, ID: random.Int64(), Tags: make([]string, random.IntN(3))}
+	name := func() string {
+		return stems[random.IntN(len(stems))] + strings.Trim(fmt.Sprint(random.IntN(distinct)), "0")
+	}
 	if random.IntN(9) > 0 {
-		s.Name = new(stems[random.IntN(len(stems))] + strings.Trim(fmt.Sprint(random.IntN(distinct)), "0"))
+		s.Name = new(name())
+	}
+	if random.IntN(9) > 0 {
+		s.Text = new(strings.ReplaceAll(name(), "\xff\xff\xff\xff", "\U0010ffff"))
 	}
 	if random.IntN(9) > 0 {
 		// Some differ only in their last bits.
@@ -56,7 +64,7 @@ func randomSample(random *rand.Rand, distinct int) sample {
 // Small targets make batches of a few rows, and so try every way in which one can end.
 func TestAMergeIsAStableSortThatHonoursCuts(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		sortBy := rapid.SliceOfNDistinct(rapid.SampledFrom([]string{"name", "level", "time"}), 1, 3, rapid.ID).Draw(t, "sortBy")
+		sortBy := rapid.SliceOfNDistinct(rapid.SampledFrom([]string{"name", "text", "level", "time"}), 1, 4, rapid.ID).Draw(t, "sortBy")
 		compare := func(a, b sample) (order int) {
 			for _, name := range sortBy {
 				order = cmp.Or(order, sampleOrders[name](a, b))
