@@ -102,6 +102,17 @@ func TestAProgramGivesUpOrFinishesAnInterruptedRestore(t *testing.T) {
 	requireKeys(t, options.As, "a", "b")
 }
 
+func mergeUntilSetApart(t *testing.T, table string) {
+	ctx, cluster := t.Context(), startCluster()
+	must(cluster.Client.AlterTable(ctx, &tampv1.AlterTableRequest{Table: table, MergingPaused: new(false), Merge: &tampv1.Cells{}}))
+	setApart := func(j *tampv1.JobStatus) bool {
+		return j.State == tampv1.JobState_JOB_STATE_QUARANTINED || j.State == tampv1.JobState_JOB_STATE_SUSPECTED
+	}
+	for !slices.ContainsFunc(must(cluster.Client.ListJobs(ctx, &tampv1.ListJobsRequest{Table: table, Failing: true})).Jobs, setApart) {
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
 func TestAProgramFindsAndReplacesADamagedFile(t *testing.T) {
 	ctx, cluster, table := t.Context(), startCluster(), newName()
 	bad := addRuns(cluster, table, "a", "b")[0]
@@ -115,13 +126,7 @@ func TestAProgramFindsAndReplacesADamagedFile(t *testing.T) {
 		t.Fatalf("the check reports %+v", report)
 	}
 
-	must(cluster.Client.AlterTable(ctx, &tampv1.AlterTableRequest{Table: table, MergingPaused: new(false), Merge: &tampv1.Cells{}}))
-	setApart := func(j *tampv1.JobStatus) bool {
-		return j.State == tampv1.JobState_JOB_STATE_QUARANTINED || j.State == tampv1.JobState_JOB_STATE_SUSPECTED
-	}
-	for !slices.ContainsFunc(must(cluster.Client.ListJobs(ctx, &tampv1.ListJobsRequest{Table: table, Failing: true})).Jobs, setApart) {
-		time.Sleep(20 * time.Millisecond)
-	}
+	mergeUntilSetApart(t, table)
 	must(cluster.ReplaceFiles(ctx, tableops.ReplaceOptions{Table: table, Copies: []tableops.Copy{{Path: bad.Path, Local: sound}}}))
 	if report := must(cluster.Verify(ctx, verify)); !report.Sound() {
 		t.Errorf("after the repair, the check reports %+v", report)

@@ -13,6 +13,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/tamp/format/parquet"
 	"github.com/quarrystone/tamp/internal/remote"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
@@ -133,6 +134,11 @@ func (o ReplaceOptions) replace(ctx context.Context, conn *connection, store wor
 		}
 		if err := o.judgeCopy(ctx, store, spec, run, old, files[i], copies[old.Path]); err != nil {
 			return ReplaceReport{}, err
+		}
+		// A deletion takes bounds to show that a writer has converted the file, and so left it no unused categories.
+		isConverted := strings.HasPrefix(old.Path, conn.Node.GetSettings().GetRoot()+"/") && (copies[old.Path] == "" || sameBytes(old, files[i]))
+		if !isConverted && spec.Format == parquet.Name && strings.Contains(spec.FormatOptions, "BYTE_ARRAY") {
+			files[i].Bounds = nil
 		}
 	}
 	committing, cancel := conn.Bound(ctx)

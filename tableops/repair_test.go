@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	parquetgo "github.com/parquet-go/parquet-go"
 
@@ -74,6 +75,25 @@ func TestARepairTakesNoCopyThatWouldReadOtherwise(t *testing.T) {
 	refuse(imported, localFile(t, reading[int32]{1, "zenith", -1}), "zenith", true)
 	appendAsStored(table, localFile(t, reading[int64]{2, "acme", 1 << 40}))
 	refuse(written, unsigned, "several types", false)
+}
+
+// A deletion looks for unused categories in each file that has no bounds.
+func TestARepairPassesOffNoOtherBytesAsConverted(t *testing.T) {
+	rows := []reading[time.Time]{{1, "acme", time.Unix(1_799_366_400, 0)}}
+	exact, other := localFile(t, rows[0]), filepath.Join(t.TempDir(), "other.parquet")
+	check(parquetgo.WriteFile(other, rows, parquetgo.Compression(&parquetgo.Snappy)))
+	for _, local := range []string{exact, other} {
+		table := newParquetTable()
+		must(startCluster().Client.AlterTable(t.Context(), &tampv1.AlterTableRequest{Table: table, MergingPaused: new(true)}))
+		bad := appendAsStored(table, exact)
+		appendAsStored(table, exact)
+		check(store().Put(t.Context(), bad.Path, bytes.NewReader(make([]byte, bad.Bytes)), int64(bad.Bytes)))
+		mergeUntilSetApart(t, table)
+		report := must(startCluster().ReplaceFiles(t.Context(), tableops.ReplaceOptions{Table: table, Copies: []tableops.Copy{{Path: bad.Path, Local: local}}}))
+		if hasBounds := len(report.Files[0].Bounds) > 0; hasBounds != (local == exact) {
+			t.Errorf("the file from %s has bounds: %v", filepath.Base(local), hasBounds)
+		}
+	}
 }
 
 func TestALostFileThatNoMergeReadsIsReplacedByAnExactCopy(t *testing.T) {
