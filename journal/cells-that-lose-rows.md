@@ -76,3 +76,24 @@ Files with no bounds of times, as in any other format, give the catalog nothing 
 - **Add the doubted window.** No row would be left out, but a sound range would get rows that it did not ask for.
 
 So a right answer was kept before a needless refusal, which now names its remedy. The simulator's tables have no bounds, and seed 203000190 gave one only two midnights. Its model now expects that refusal, if a checked scan of those partitions shows nothing but midnights.
+
+## Every partition's rows
+
+A window with rows on both sides of a start still got only a doubt if other windows fitted the start, and nothing if it began over a day before. It is now refused, in any partition, for up to a year back.
+`TestRowsTimesAreAskedWhateverTheOtherWindowsAre` shows another zone, a week, a year and a writer that changed its length. All four were answered before.
+
+- **Times of loading** were the reason not to refuse. A column is now passed over if a nearby window has times that belong to its partition's next one, since windows cannot go by it. A table too sparse to show that is refused until it gives its length.
+- **A longer pass over runs** would read a year to list an hour. So the check seeks each partition's last cell, in at most three pages, and reads only that cell's bounds. This was not timed.
+
+## What no rule can mend
+
+The manual promises an exact answer to a range that begins at a window's start, with no declared length, whether or not that window has rows. An answer depends only on the catalog and the request.
+Each table that still loses rows has a twin with the same catalog, in which the same request is sound.
+
+| The table | Its twin |
+| --- | --- |
+| Its files record no times. It has a first day, six hours, another zone, or a mix of zones or lengths. | Its windows are as long as the greatest common divisor of their starts and the range's, and only some have rows. |
+| Only some of its columns of times lie on both sides of the start. | Its short windows go by one of the other columns. |
+| Its windows overlap within a partition, so their times run into the next. | Its short windows go by a column of integers, and the times say when rows were loaded. |
+
+To refuse the first, or to add its window, does the same to the second. Only a length that every table must declare would end this, and that stops each program that lists a range of an existing table.
