@@ -16,10 +16,14 @@ A model compared the documents with their history, and with what the user first 
 | Overwritten rows go | Only a job that measured them could tell, and none was built. | `TestKnownBugAFewLargeValuesStayIfTheyBarelyRaiseTheAverage` |
 | A renewed pin lasts | Nothing tells it from a leaked one. | `TestAPinLastsWhileItIsRenewed` |
 | A stale copy acknowledges nothing | Commits go on without the store. | `TestKnownBugAClusterThatNobodyReachesAcknowledgesChangesThatNoSalvageRepeats` |
-| No image, rehearsal or rollback loses data | [No store knows of them](bugs/what-no-store-knows.md). | `TestKnownBugWhatARehearsalDropsIsLostOnceItsEpochsBackupExpires`, `TestKnownBugARollbackTakesAnImagesCommitAndItsOriginalSweepsTheUpload` |
+| No image, rehearsal or rollback loses data | [No store knows of them](bugs/what-no-store-knows.md). | `TestKnownBugWhatAnImageDropsIsLostOnceItsEpochsBackupExpires`, `TestKnownBugARollbackTakesAnImagesCommitAndItsOriginalSweepsTheUpload` |
 | Orphans go in bounded time | They may be acknowledged rows. | `TestKnownBugAnOrphanFromBeforeARollbackWaitsForAnOperator` |
-| A retry is answered while the store is down | After a cold start, a copy could sweep its file. | `TestKnownBugAJobsRepeatedResultWaitsForAnIngestsLink` |
+| A retry is answered while the store is down | After a cold start, a copy could sweep its file. | None. [A job's retry](bugs/a-jobs-repeat-waited-for-an-ingests-link.md) is another matter. |
 | Every copy hears of a move | A store that was down cannot tell it. | `TestKnownBugAnImageGoesOnInAStoreThatHasYetToHearOfAMove` |
+| A retry hears its outcome at any age | [Memory is bounded](bugs/an-old-retry-does-not-learn-its-outcome.md). | `TestKnownBugARetryAfterTheVerdictMemoryDoesNotLearnItsOutcome` |
+| A command that removes rows waits for `--yes` | Asking it of `put --replace` would stop programs that follow the manual. | `TestKnownBugAReplacementRemovesRowsWithoutYes` |
+| Readers need no change after a join | A joined cell's files have the other hours' rows too. | `TestKnownBugAfterAJoinAListingOfOneHourIsRefused` |
+| Large calls cost no connection | [Each connection's first is let in](bugs/a-busy-client-was-cut-off-again-and-again.md). | `TestKnownBugManyConnectionsWithOneLargeCallEachAreCutOff` |
 | A listing is right | [Faulty memory](bugs/a-replica-that-differs-goes-on-answering.md). | `TestKnownBugADamagedReplicaAnswersUntilItIsCompared` |
 | A shard whose every snapshot is damaged is rebuilt, and loses nothing | It has its words back, [also after a long outage](bugs/a-short-disk-or-a-copy-lost-the-unshipped-log.md). | |
 

@@ -10,4 +10,6 @@
 
 **Cost.** Workers' slots may idle for the time that it takes to begin a round. Tried alone on that commit, the fix had the five seeds delete their last file after 43, 36, 61, 20 and 29 s. Without it they were unfinished at 99, 76, 109, 82 and 79 s.
 
+Seed 7102600 of `TestDamagedSegments` failed there in the same way, with 1,448 files left at 107 s. With this fix alone it ends at 70 s.
+
 **Test.** `TestABacklogDoesNotQueueOneHeirForEachRound`.

@@ -10,4 +10,7 @@
 
 **Cost.** Such a shard saves nothing for about 15 s. A member that can list but not write still leads, and a paused balancer moves nothing.
 
+**Still open.** When one member's requests hung, its shards saved nothing for 22 s, against the 10 s of promise 1. The timers add up to about that: 7 s until a link is overdue, up to 4 s to probe and report, 6 s of patience, and 4 s to move eight shards.
+No fix was tried. It would take probing before any link is late, and less patience, which would move leaders at each outage of the whole store. `TestKnownBugAMemberThatAloneLacksTheStoreLeadsForTooLong`.
+
 **Test.** `TestAMemberThatAloneLacksTheStoreLeadsNothing`.
