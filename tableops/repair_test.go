@@ -77,6 +77,15 @@ func TestARepairTakesNoCopyThatWouldReadOtherwise(t *testing.T) {
 	refuse(written, unsigned, "several types", false)
 }
 
+func upload(t *testing.T, table, local string) *tampv1.File {
+	ctx, c, data := t.Context(), startCluster().Client, must(os.ReadFile(local))
+	ingest := must(c.BeginIngest(ctx, table))
+	defer ingest.Close()
+	file := must(parquet.Upload(ctx, c, store(), ingest, "0.parquet", bytes.NewReader(data), int64(len(data))))
+	must(ingest.Commit(ctx, &tampv1.Run{Files: []*tampv1.File{file}}))
+	return file
+}
+
 // A deletion looks for unused categories in each file that has no bounds.
 func TestARepairPassesOffNoOtherBytesAsConverted(t *testing.T) {
 	rows := []reading[time.Time]{{1, "acme", time.Unix(1_799_366_400, 0)}}
@@ -85,8 +94,11 @@ func TestARepairPassesOffNoOtherBytesAsConverted(t *testing.T) {
 	for _, local := range []string{exact, other} {
 		table := newParquetTable()
 		must(startCluster().Client.AlterTable(t.Context(), &tampv1.AlterTableRequest{Table: table, MergingPaused: new(true)}))
-		bad := appendAsStored(table, exact)
-		appendAsStored(table, exact)
+		bad := upload(t, table, exact)
+		if upload(t, table, exact); len(bad.Bounds) == 0 {
+			t.Fatal("the writer gave no bounds")
+		}
+		check(os.WriteFile(exact, stored(t, bad), 0o600))
 		check(store().Put(t.Context(), bad.Path, bytes.NewReader(make([]byte, bad.Bytes)), int64(bad.Bytes)))
 		mergeUntilSetApart(t, table)
 		report := must(startCluster().ReplaceFiles(t.Context(), tableops.ReplaceOptions{Table: table, Copies: []tableops.Copy{{Path: bad.Path, Local: local}}}))
