@@ -19,3 +19,10 @@ A file that is missing, damaged or forbidden is shown as it is, so that it fails
 
 **The limits.** A load waits for this, and a copy is made again every 15 to 30 minutes while the table is read. Without limits, one new column would have the catalog copy terabytes that often.
 So a table of over 10,000 files, or one that needs over 1 GiB of copies, is shown as it is. To refuse it would take every large table from all engines after a new column, though the answers of most are right.
+
+## An attempt for large tables
+
+This was built, and left out. Java's engines got a large table's own files. For any other, a load read every footer, and copied the newest faulty files up to 8 GiB.
+Each older one's entry named a missing object, whose name gave the remedy, so only the queries that needed it failed. The remedy was a flag that had workers rewrite those files, since a forced merge leaves a lone run alone.
+
+Its unit tests passed, and pyiceberg's `!=` was right on a table of 10,001 files. But two wider runs with real engines timed out on a loaded machine, for a cause that was not traced. So the design has not failed, and is unproven.

@@ -105,3 +105,27 @@ def test_known_bug_two_upserts_that_match_no_row_insert_twice(name: str) -> None
         with contextlib.suppress(CommitFailedException):
             table.upsert(rows, join_cols=["id"])
     assert len(cli("scan", name).splitlines()) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pyarrow takes bounds of -0 and +0 for the constant -0")
+def test_known_bug_pyicebergs_in_misses_a_file_of_zeros(name: str) -> None:
+    rows = pa.table({"id": [1, 2], "v": [0.0, 0.0]})
+    publish(name, rows.schema)
+    client.append(name, rows)
+    assert len(catalog().load_table(("default", name)).scan("v in (0.0, 7.0)").to_arrow()) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the catalog does not parse it, and so sees no change")
+def test_known_bug_a_columns_comment_is_acknowledged_and_dropped(name: str) -> None:
+    publish(name, pa.schema({"id": pa.int64()}))
+    with contextlib.suppress(BadRequestError):
+        catalog().load_table(("default", name)).update_schema().update_column("id", doc="kept").commit()
+        assert catalog().load_table(("default", name)).schema().find_field("id").doc == "kept"
+
+
+@pytest.mark.xfail(strict=True, raises=pa.ArrowInvalid, reason="pyiceberg takes the name for a struct's field")
+def test_known_bug_pyiceberg_cannot_filter_by_a_name_with_a_dot(name: str) -> None:
+    rows = pa.table({"id": [1], "http.status": [200]})
+    publish(name, rows.schema)
+    client.append(name, rows)
+    assert len(catalog().load_table(("default", name)).scan(EqualTo("http.status", 200)).to_arrow()) == 1
