@@ -25,4 +25,4 @@ So a table of over 10,000 files, or one that needs over 1 GiB of copies, is show
 This was built, and left out. Java's engines got a large table's own files. For any other, a load read every footer, and copied the newest faulty files up to 8 GiB.
 Each older one's entry named a missing object, whose name gave the remedy, so only the queries that needed it failed. The remedy was a flag that had workers rewrite those files, since a forced merge leaves a lone run alone.
 
-Its unit tests passed, and pyiceberg's `!=` was right on a table of 10,001 files. But two wider runs with real engines timed out on a loaded machine, for a cause that was not traced. So the design has not failed, and is unproven.
+Its unit tests passed, and pyiceberg's `!=` was right on a table of 10,001 files. But two wider runs with real engines timed out. By the files that they left, both hung at that flag, with nothing rewritten. The cause was not traced, and files must not be barred with no remedy.
