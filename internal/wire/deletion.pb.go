@@ -346,8 +346,6 @@ type Deletions struct {
 	// From level 4: the latest drops of cells, oldest first. Each has its cells, a request, and the number of the deletion before it.
 	Drops       []*v1.Deletion `protobuf:"bytes,8,rep,name=drops,proto3" json:"drops,omitempty"`
 	ForgotDrops bool           `protobuf:"varint,9,opt,name=forgot_drops,json=forgotDrops,proto3" json:"forgot_drops,omitempty"`
-	// From level 4: writes were salvaged or given up, and their first uploads stay among those of earlier epochs.
-	Salvaged bool `protobuf:"varint,10,opt,name=salvaged,proto3" json:"salvaged,omitempty"`
 	// From level 4: a file that was read for this deletion, or a later one, has no unused category.
 	// That holds until the table has dropped more columns than so many.
 	SweptFrom     uint64                 `protobuf:"varint,20,opt,name=swept_from,json=sweptFrom,proto3" json:"swept_from,omitempty"`
@@ -453,13 +451,6 @@ func (x *Deletions) GetDrops() []*v1.Deletion {
 func (x *Deletions) GetForgotDrops() bool {
 	if x != nil {
 		return x.ForgotDrops
-	}
-	return false
-}
-
-func (x *Deletions) GetSalvaged() bool {
-	if x != nil {
-		return x.Salvaged
 	}
 	return false
 }
@@ -735,7 +726,7 @@ const file_internal_wire_deletion_proto_rawDesc = "" +
 	"\ffirst_window\x18\x02 \x01(\x12R\vfirstWindow\x12%\n" +
 	"\x0elast_partition\x18\x03 \x01(\tR\rlastPartition\x12\x1f\n" +
 	"\vlast_window\x18\x04 \x01(\x12R\n" +
-	"lastWindow\"\x8d\x04\n" +
+	"lastWindow\"\xf7\x03\n" +
 	"\tDeletions\x12%\n" +
 	"\x0ejoined_version\x18\x1e \x01(\x04R\rjoinedVersion\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12!\n" +
@@ -746,14 +737,13 @@ const file_internal_wire_deletion_proto_rawDesc = "" +
 	"\x11forgotten_version\x18\x05 \x01(\x04R\x10forgottenVersion\x12\x16\n" +
 	"\x06paused\x18\a \x01(\bR\x06paused\x12'\n" +
 	"\x05drops\x18\b \x03(\v2\x11.tamp.v1.DeletionR\x05drops\x12!\n" +
-	"\fforgot_drops\x18\t \x01(\bR\vforgotDrops\x12\x1a\n" +
-	"\bsalvaged\x18\n" +
-	" \x01(\bR\bsalvaged\x12\x1d\n" +
+	"\fforgot_drops\x18\t \x01(\bR\vforgotDrops\x12\x1d\n" +
 	"\n" +
 	"swept_from\x18\x14 \x01(\x04R\tsweptFrom\x12\x1f\n" +
 	"\vswept_drops\x18\x15 \x01(\x04R\n" +
 	"sweptDrops\x129\n" +
-	"\tabandoned\x18< \x01(\v2\x1b.tamp.v1.AbandonedDeletionsR\tabandoned\"+\n" +
+	"\tabandoned\x18< \x01(\v2\x1b.tamp.v1.AbandonedDeletionsR\tabandonedJ\x04\b\n" +
+	"\x10\v\"+\n" +
 	"\x06Copies\x12!\n" +
 	"\x03all\x18\x01 \x03(\v2\x0f.tamp.wire.CopyR\x03all\"M\n" +
 	"\x04Copy\x12(\n" +

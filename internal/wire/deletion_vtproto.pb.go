@@ -378,16 +378,6 @@ func (m *Deletions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
-	if m.Salvaged {
-		i--
-		if m.Salvaged {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x50
-	}
 	if m.ForgotDrops {
 		i--
 		if m.ForgotDrops {
@@ -884,9 +874,6 @@ func (m *Deletions) SizeVT() (n int) {
 		}
 	}
 	if m.ForgotDrops {
-		n += 2
-	}
-	if m.Salvaged {
 		n += 2
 	}
 	if m.SweptFrom != 0 {
@@ -1902,26 +1889,6 @@ func (m *Deletions) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ForgotDrops = bool(v != 0)
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Salvaged", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Salvaged = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SweptFrom", wireType)

@@ -61,7 +61,7 @@ func (c *Catalog) changeDeletions(t *Table) *wire.Deletions {
 	t.deletions = &wire.Deletions{
 		Last: had.GetLast(), LastRequest: had.GetLastRequest(), Open: slices.Clone(had.GetOpen()), Ended: slices.Clone(had.GetEnded()),
 		Forgotten: had.GetForgotten(), ForgottenVersion: had.GetForgottenVersion(), JoinedVersion: had.GetJoinedVersion(), Paused: had.GetPaused(),
-		Drops: had.GetDrops(), ForgotDrops: had.GetForgotDrops(), Salvaged: had.GetSalvaged(),
+		Drops: had.GetDrops(), ForgotDrops: had.GetForgotDrops(),
 		SweptFrom: had.GetSweptFrom(), SweptDrops: had.GetSweptDrops(), Abandoned: had.GetAbandoned(),
 	}
 	return t.deletions

@@ -92,8 +92,7 @@ type EarlierPass struct {
 func (c *Catalog) DueEarlierPass() *EarlierPass {
 	e := earlier.get(c)
 	if e.GetAsked() == e.GetEnded() {
-		epoch := c.chain.GetEpoch()
-		if spares := epoch.GetNumber() > 0 || epoch.GetSparedBelow() > 0 || c.doubtedTokens().any() || e.GetUploads().GetObjects() > 0; !spares || e.GetCountedIn() == c.firstCounter() {
+		if !c.hasUncountedUploads() {
 			return nil
 		}
 		if open := c.openTokens(); slices.ContainsFunc(slices.Concat(open.leases, open.unspent), func(counter uint64) bool { return counter < c.firstCounter() }) {
@@ -105,6 +104,13 @@ func (c *Catalog) DueEarlierPass() *EarlierPass {
 		pass.Folders = append(pass.Folders, string(rules.AppendIncarnationFolder(nil, c.Settings().GetRoot(), incarnation)))
 	}
 	return pass
+}
+
+// hasUncountedUploads reports whether the sweeps may spare uploads that no pass has counted yet.
+func (c *Catalog) hasUncountedUploads() bool {
+	e, epoch := earlier.get(c), c.chain.GetEpoch()
+	spares := epoch.GetNumber() > 0 || epoch.GetSparedBelow() > 0 || c.doubtedTokens().any() || e.GetUploads().GetObjects() > 0
+	return spares && e.GetCountedIn() != c.firstCounter()
 }
 
 func (c *Catalog) earlierCondemned() bool {

@@ -41,10 +41,10 @@ func (c *Catalog) keeperUntil(t *Table, d *wire.SavedDeletion, nowMs int64) (kee
 	switch {
 	case slices.ContainsFunc(salvage.get(c).GetLists(), isListed):
 		return `uploads that a recovery has left out: see "tamp salvage"`, 0
-	case t.deletions.GetSalvaged() && (uploads.GetUploads().GetObjects() > 0 || uploads.GetCountedIn() != c.firstCounter()):
-		return `the first uploads of salvaged writes: see "tamp salvage --remove-uploads"`, 0
 	case uploads.GetMoved():
 		return `old files that a copy of the bucket may have kept: see "tamp salvage --remove-uploads"`, 0
+	case uploads.GetUploads().GetObjects() > 0 || keeper == "" && c.hasUncountedUploads():
+		return `uploads that may be those of lost commits: see "tamp salvage --remove-uploads"`, 0
 	case forMs <= 0:
 		return keeper, 0
 	}

@@ -58,6 +58,11 @@ func TestRowsAreNotErasedWhileALostWritesUploadMayHaveThem(t *testing.T) {
 	c.do(&wire.Command{Op: &wire.Command_Salvage{Salvage: &wire.SalvageStep{
 		Kind: wire.SalvageStep_KIND_BEGIN, List: list.Number, Id: list.Ingests[0].Id, Terms: c.termsOf(list), GiveUp: true,
 	}}})
+	c.checkErasureFollowsTheCountOfUploads(t)
+}
+
+func (c *backedUp) checkErasureFollowsTheCountOfUploads(t *testing.T) {
+	t.Helper()
 	for _, objects := range []uint64{1, 0} {
 		c.do(&wire.Command{Op: &wire.Command_Earlier{Earlier: &wire.EarlierStep{
 			Kind: wire.EarlierStep_KIND_COUNTED, FirstCounter: c.firstCounter(), Uploads: &tampv1.EarlierUploads{Objects: objects},
@@ -91,4 +96,17 @@ func TestGoingBackNamesTheDeletionsOfACopyFromAnotherShard(t *testing.T) {
 	if undone := past.UndoneByGoingBack(head.AllDeletions()); len(undone) != 1 || len(undone[0].Deletions) != 1 {
 		t.Errorf("it names %v", undone)
 	}
+}
+
+// A restore leaves no list to salvage, and a lost merge is on none.
+func TestRowsAreNotErasedWhileAnUnlistedLostCommitsFileMayHaveThem(t *testing.T) {
+	t.Parallel()
+	c := newBackedUp()
+	c.do(c.coldStart(1))
+	c.do(c.coldStart(2))
+	c.act(t, "delete finish")
+	if d := c.lastDeletion(); !strings.Contains(d.KeptBy, "--remove-uploads") {
+		t.Errorf("before the uploads are counted it is %v", d)
+	}
+	c.checkErasureFollowsTheCountOfUploads(t)
 }

@@ -89,9 +89,6 @@ func (c *Catalog) unsalvaged() (ingests uint64) {
 func (c *Catalog) endLost(index int, writesGivenUp uint64) {
 	had := salvage.get(c)
 	list := had.Lists[index]
-	if t := c.Table(list.Spec.GetName()); t != nil && !t.deletions.GetSalvaged() && c.Level() >= wire.Level4 {
-		c.changeDeletions(t).Salvaged = true
-	}
 	c.knowIngests(list.Ingests[0].FirstEpoch, list.Ingests[0].Id)
 	next := &wire.Salvage{Lists: slices.Clone(had.Lists), LastNumber: had.LastNumber, Unlisted: had.Unlisted}
 	next.Lists[index] = withIngests(list, list.Ingests[1:])
