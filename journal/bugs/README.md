@@ -641,3 +641,17 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 - [The simulator looked for erased files in a store that was lost](the-simulator-looked-for-erased-files-in-a-lost-store.md)
 - [A split strands a grant (open)](a-split-strands-a-grant.md)
 - [An annex that did not fit was tried for ever](an-annex-that-did-not-fit-was-tried-for-ever.md)
+- [A backup's export missed a handover](a-backups-export-missed-a-handover.md)
+- [A copy of the bucket keeps released files (open)](a-copy-of-the-bucket-keeps-released-files.md)
+- [A deletion's retry was refused](a-deletions-retry-was-refused.md)
+- [A mended replica kept its damaged trail](a-mended-replica-kept-its-damaged-trail.md)
+- [A repair hid categories from a deletion](a-repair-hid-categories-from-a-deletion.md)
+- [A restore revived a table that was handed over](a-restore-revived-a-table-that-was-handed-over.md)
+- [A second restore named no deletion](a-second-restore-named-no-deletion.md)
+- [A source's repair changed its importer's rows](a-sources-repair-changed-its-importers-rows.md)
+- [`borrowed` skipped an import's comparison](borrowed-skipped-an-imports-comparison.md)
+- [Rows were called erased beside a lost commit's file](erased-beside-a-lost-commits-file.md)
+- [Four fresh seeds that fail (open)](four-late-seeds.md)
+- [Four lesser faults of published tables (open)](iceberg-errors-that-stay.md)
+- [pyiceberg's IN misses a row group of zeros (open)](pyicebergs-in-misses-zeros.md)
+- [The authority expires with no warning (open)](the-authority-expires-with-no-warning.md)
