@@ -44,3 +44,17 @@ The fourth release and this one ran in turn on 16 cores of one otherwise idle ma
 | `bench burst --jobs 10000` | 839; 1,038; 742 | 937; 1,147; 831 |
 
 The runs of one release differ by more than the releases do, so these show no cost, and would not show one of a tenth. Ranged listings, deletions in tables with categories, and table restores do more work than before, and were not timed.
+
+## Text, listings and Iceberg
+
+The fourth release and cf1c4402 ran in turn on an otherwise idle machine.
+
+| In the order of the runs | The fourth release | cf1c4402 |
+| --- | --- | --- |
+| Merging the peers' `strings`, finely interleaved, on one core, ms | 1,214; 1,261; 1,236 | 1,306; 1,421; 1,257 |
+| The same in stretches | 1,222; 1,277; 1,215 | 1,266; 1,300; 1,243 |
+| Parquet's `BenchmarkLargeJob`, ms | 281; 345; 309 | 287; 291; 290 |
+| `BenchmarkFilteredListing -hours 1000`, one hour, ms | 13.4; 14.1; 13.9 | 11.6; 12.8; 12.5 |
+| Iceberg appends a second, by 100 writers on four cores | 122; 109; 126 | 119; 114; 126 |
+
+Merges of text, which is now checked for UTF-8, take 4 to 6% longer by the median.

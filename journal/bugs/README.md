@@ -655,3 +655,4 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 - [Four lesser faults of published tables (open)](iceberg-errors-that-stay.md)
 - [pyiceberg's IN misses a row group of zeros (open)](pyicebergs-in-misses-zeros.md)
 - [The authority expires with no warning (open)](the-authority-expires-with-no-warning.md)
+- [Backups that lack links, and other late seeds (open)](backups-that-lack-links.md)

@@ -1,0 +1,21 @@
+# Backups that lack links, and other late seeds (open)
+
+**Found by** a model, in the simulator: about 82,500 fresh seeds each of `TestSeeds` and `TestDisasters` at cf1c4402, and fewer of the other kinds. No fix was tried, and none has a scenario in a test. The seeds hold only at that commit.
+
+| Seeds | What is known |
+| --- | --- |
+| `TestDisasters` 401030739, 401100135 | The system's fault. After a move, an epoch's backup is marked complete in a store that lacks its links, since `registrar.complete` lets such a backup through. Why the move went ahead was not traced. |
+| 401200913, 402012237, 402014332, 402030026, 402064348, and 403006285 at 878dfed0 | A backup lacks a link or a file. Not traced. |
+| 402055911 | A link is settled in the new store while the old one ends with no seal. Not traced. |
+| `TestAgeing` 401180023 | An epoch begins although a member has kept its marker. That member's log was empty. Not traced. |
+| `TestSeeds` 402035843, 402043407 | A live file is not in the store. Not traced: [two others](four-late-seeds.md) with that message were false alarms. |
+| 402046632, 402060725 | Slow commits, and late starts, with one replica. Not traced. |
+| `TestDisasters` 302040448 at c3696d95, 302050248 at e7e3b211 | The checker's fault. After a rollback, the restore was repeated with the store's last time, and the checker kept the time first asked for. It is unchanged. |
+
+## Fixes that are left to try
+
+These come from reading the code behind [the losses that no store knows of](what-no-store-knows.md).
+
+- `noteSilence` needs 7 s, but with a short `--ship-every` an image can win the store after 3 s.
+- `goesOnElsewhere` admits a recovery into the old store even while the moved cluster answers.
+- A cluster that is cut off acknowledges ingests beyond its list for a salvage, and could throttle them.
