@@ -58,3 +58,14 @@ The fourth release and cf1c4402 ran in turn on an otherwise idle machine.
 | Iceberg appends a second, by 100 writers on four cores | 122; 109; 126 | 119; 114; 126 |
 
 Merges of text, which is now checked for UTF-8, take 4 to 6% longer by the median.
+
+## After the last fixes
+
+The fourth release and 050c3d9a ran in turn on 16 cores of an otherwise idle machine.
+
+| Jobs/s, in the order of the runs | The fourth release | 050c3d9a |
+| --- | --- | --- |
+| `bench cycle --ship --duration 7s` | 12,932; 17,508; 18,237 | not kept; 18,290; 19,231 |
+| `bench burst --jobs 10000` | 954; 1,072; 1,107 | 1,120; 1,147; 1,079 |
+
+They show no cost. One figure was cut from the saved output. The backfill of 40,000 jobs through a leader's crash took 80.2 s in one run, with a commit p99 of 46 ms, and verified.

@@ -10,6 +10,7 @@
 | `TestAgeing` 401180023 | An epoch begins although a member has kept its marker. That member's log was empty. Not traced. |
 | `TestSeeds` 402035843, 402043407 | A live file is not in the store. Not traced: [two others](four-late-seeds.md) with that message were false alarms. |
 | 402046632, 402060725 | Slow commits, and late starts, with one replica. Not traced. |
+| At 878dfed0, `TestDisasters` 403011360 and `TestSeeds` 403011728 | A link lacks a row which a settled link had, and slow commits with one replica. Not traced. |
 | `TestDisasters` 302040448 at c3696d95, 302050248 at e7e3b211 | The checker's fault. After a rollback, the restore was repeated with the store's last time, and the checker kept the time first asked for. It is unchanged. |
 
 ## Fixes that are left to try
