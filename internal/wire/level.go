@@ -12,8 +12,10 @@ const (
 	BaseLevel = 3
 	// Level4 is the first to which a cluster rolls. The catalog keeps the rules that it replaces, for earlier logs and chains.
 	Level4 = 4
+	// Level5 follows level 4 in the same way: a rule that it changes keeps its old form while a shard is below it.
+	Level5 = 5
 	// ReleaseLevel is the highest level of this release, at which it starts a cluster.
-	ReleaseLevel = Level4
+	ReleaseLevel = Level5
 )
 
 // A build with the tag nextlevel stands in for the next release, in tests of upgrades. It knows one more level, which has
