@@ -41,6 +41,7 @@ var burst = scenario{
 	defaults:  func(c *config) { c.jobs, c.workerProcesses, c.rows, c.deleteDelay = 40_000, 60, 100, time.Second },
 	flags: func(c *config, f *flag.FlagSet) {
 		f.IntVar(&c.rows, "rows", c.rows, "rows in each ingested file")
+		f.IntVar(&c.flush, "flush", c.flush, "files that a writer uploads and then commits in one call, each for another job")
 		f.BoolVar(&c.uploadFirst, "upload-first", false, "upload before the clock starts, with one ingest for each job, and time the store alone too")
 		f.BoolVar(&c.restore, "lose-disks", false, "at the end, destroy every coordinator's disk, restore from the store, and check every row again")
 		f.DurationVar(&c.killLeaderAfter, "kill-leader-after", 0, "kill the first shard's leader this long after the clock starts, for as long again")
@@ -48,6 +49,9 @@ var burst = scenario{
 	check: func(c *config) error {
 		if c.rows < 1 {
 			return errors.New("--rows must be above 0")
+		}
+		if c.flush > 1 && c.uploadFirst {
+			return errors.New("--flush and --upload-first do not go together")
 		}
 		if c.restore && c.cluster != "" {
 			return errors.New("--lose-disks needs a cluster of the lab's own")
@@ -130,6 +134,9 @@ func runBurst(ctx context.Context, b *bench) error {
 	r := &burstReport{}
 	b.report.burstReport = r
 	l := load{feed: f.feed}
+	if b.flush > 1 {
+		l.feed = f.feedFlushes
+	}
 	if b.killLeaderAfter > 0 {
 		l.during = f.killLeader
 	}
@@ -207,21 +214,27 @@ func (f *burstRun) upload(ctx context.Context, i, first, n int) (*client.Ingest,
 	if err != nil {
 		return nil, nil, fmt.Errorf("begin an ingest into %s: %w", u.table.name, err)
 	}
+	runs, err := f.writeRuns(ctx, ingest, u, first, n)
+	return ingest, runs, err
+}
+
+// writeRuns stores n of a cell's runs under an ingest's lease.
+func (f *burstRun) writeRuns(ctx context.Context, ingest *client.Ingest, u *upload, first, n int) ([]*tampv1.Run, error) {
 	u.prefix = ingest.GetPrefix()
 	writer, err := format.NewRunWriter(ctx, worker.NewTask(ingest.Lease.Lease, f.store, ingest), sstables(f.name))
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	defer writer.Close()
 	runs := make([]*tampv1.Run, n)
 	for r := range runs {
 		files, err := writer.WriteRun(f.rowsOf(u.table, u.window, first+r))
 		if err != nil {
-			return nil, nil, fmt.Errorf("upload to %s: %w", u.prefix, err)
+			return nil, fmt.Errorf("upload to %s: %w", u.prefix, err)
 		}
 		runs[r] = &tampv1.Run{Partition: partition, Window: u.window, Files: files}
 	}
-	return ingest, runs, nil
+	return runs, nil
 }
 
 // uploadAhead writes all the ith job's inputs. Their lease is renewed until commitUpload.

@@ -68,7 +68,10 @@ type config struct {
 	files, bigFiles int
 	checkThrough    int
 	scale, cold     float64
+	workerProgram   string
 	merge           mergeFlags
+	metrics         metricsFlags
+	day             dayFlags
 	backfill        backfillFlags
 	policy          policyFlags
 	store           storeFlags
@@ -172,6 +175,10 @@ func (c *config) fillIn() {
 		c.rate = 1 / c.gap.Seconds()
 	}
 	c.name = cmp.Or(c.name, "lab-"+strings.ToLower(rand.Text()[:8]))
+	if c.scenario.realFiles && c.flush > 1 {
+		// As many uploads are then in flight as without flushes.
+		c.writers = cmp.Or(c.writers, max(2*c.slots/min(c.flush, flushWidth), 1))
+	}
 	c.writers = cmp.Or(c.writers, 2*c.slots)
 	c.runsPerIngest = min(cmp.Or(c.runsPerIngest, c.fanIn), c.fanIn)
 	c.connections = min(c.connections, c.slots)

@@ -219,16 +219,12 @@ func (b *bench) list(ctx context.Context, i int, due time.Time) error {
 	if b.listCells > 0 {
 		request.Partition, request.MinWindow, request.MaxWindow = new(partition), &first, &last
 	}
-	acknowledged := uint64(t.version.Load())
-	listing, err := b.cluster.client(i).List(ctx, request)
+	listing, err := b.listFresh(ctx, i, t, request)
 	if err != nil {
-		return fmt.Errorf("list %s: %w", t.name, err)
+		return err
 	}
 	b.tally.list.add(time.Since(due))
 
-	if version := listing.GetTable().GetVersion(); version < acknowledged {
-		return fmt.Errorf("a listing of %s has version %d, after version %d was acknowledged", t.name, version, acknowledged)
-	}
 	if (cold || b.overwrites()) && len(listing.GetRuns()) == 0 {
 		return fmt.Errorf("a listing of %s lacks window %d", t.name, last)
 	}

@@ -9,8 +9,6 @@ import (
 	"math"
 	"slices"
 	"time"
-
-	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 const (
@@ -111,13 +109,7 @@ func (c *cluster) leastLeading(ctx context.Context) (node, led int, err error) {
 	all, err := c.statuses(ctx)
 	led = math.MaxInt
 	for i, status := range all {
-		n := 0
-		for _, shard := range status.GetShards() {
-			if shard.GetState() == tampv1.ReplicaState_REPLICA_STATE_LEADER {
-				n++
-			}
-		}
-		if len(status.GetShards()) > 0 && n <= led {
+		if n := shardsLed(status); len(status.GetShards()) > 0 && n <= led {
 			node, led = i, n
 		}
 	}

@@ -85,7 +85,7 @@ func (b *bench) run(ctx context.Context) (err error) {
 	if err = b.createTables(ctx); err == nil {
 		err = b.scenario.run(ctx, b)
 	}
-	if err == nil {
+	if err == nil && !b.scenario.ownTables {
 		err = b.checkTables(ctx)
 	}
 	if err != nil && ctx.Err() != nil {

@@ -39,6 +39,7 @@ func TestEveryScenarioRunsAndVerifies(t *testing.T) {
 		t.Skip("starts processes")
 	}
 	const fault = " --rate 100 --duration 2s --slots 60 --job-duration 50ms --long-jobs 0 --listings 20"
+	const shortDay = " --duration 1s --files-per-s 40 --job-duration 10ms --listings 20 --shards 3"
 	for _, test := range []struct {
 		scenario, flags string
 		exactly         map[string]any
@@ -60,6 +61,16 @@ func TestEveryScenarioRunsAndVerifies(t *testing.T) {
 			map[string]any{"jobs": 60.0, "files": "stand-in workers", "uncleared_jobs": 0.0}, "cleared_jobs_per_s checks_per_output"},
 		{"backfill", "--jobs 10 --file-mb 0.1 --listings 0 --real-workers --worker-processes 2",
 			map[string]any{"jobs": 10.0, "files": "real files", "uncleared_jobs": 0.0}, "cleared_jobs_per_s checks_per_output"},
+		{"burst", "--jobs 30 --worker-processes 2 --listings 50 --flush 8",
+			map[string]any{"jobs": 30.0, "runs_per_ingest": 1.0, "store_exact": true}, "life_jobs_per_s rows_checked"},
+		{"metrics", "--cells 4 --deep-cells 7 --deep-files 13 --shrink 200 --late 0.01 --worker-processes 2 --listings 20",
+			map[string]any{"ingested_files": 131.0}, "rows_read written_per_byte read_per_byte dollars_per_million_gb runs_at_rest"},
+		{"metrics", "--cells 2 --deep-cells 0 --shrink 200 --arrival live --store local --worker-processes 1 --listings 20",
+			map[string]any{"ingested_files": 20.0, "jobs": 2.0, "most_runs_at_rest": 1.0}, "rows_read drained_files_per_s"},
+		{"day", "--trouble outrun" + shortDay, map[string]any{"trouble": "outrun"}, ""},
+		{"day", "--trouble slow-downs" + shortDay, map[string]any{"trouble": "slow-downs"}, ""},
+		{"day", "--trouble slow-links" + shortDay, map[string]any{"trouble": "slow-links"}, ""},
+		{"day", "--trouble second-failure" + shortDay, map[string]any{"trouble": "second-failure"}, ""},
 		{"merge", "--tables 1 --file-mb 1.5", map[string]any{"inputs_per_job": 10.0, "format": "sstable"}, "rows requests fetched_per_input_byte worker_peak_mib"},
 		{"idle", "--jobs 2 --gap 100ms", map[string]any{"jobs": 2.0}, "threads"},
 		{"hot-table", "--hot-results 200 --rate 100 --duration 900ms --job-duration 2ms --listings 0", nil, "hot_ms hot_backlog_ms"},
@@ -133,19 +144,23 @@ func TestTwoLabsShareARunningCluster(t *testing.T) {
 
 func TestBadFlagsAreRefusedWithTheirCause(t *testing.T) {
 	for args, want := range map[string]string{
-		"sprint":                            "no scenario",
-		"cycle --fault kill":                "not defined",
-		"cycle extra":                       "unexpected argument",
-		"cycle --rate NaN":                  "negative",
-		"cycle --slots 0":                   "above 0",
-		"failover --victim follower":        "--shards 1",
-		"cycle --cluster a:1 --shards 2":    "--shards shapes a new cluster",
-		"commit --duration 1s":              "needs --jobs",
-		"failover --fault flood":            "kill, pause or cut",
-		"failover --nodes 1":                "3 replicas",
-		"scale --files 2000001":             "too few",
-		"burst --slots 5":                   "raise --slots",
-		"hot-table --hot-results 3 --json ": "--hot-results",
+		"sprint":                                 "no scenario",
+		"cycle --fault kill":                     "not defined",
+		"cycle extra":                            "unexpected argument",
+		"cycle --rate NaN":                       "negative",
+		"cycle --slots 0":                        "above 0",
+		"failover --victim follower":             "--shards 1",
+		"cycle --cluster a:1 --shards 2":         "--shards shapes a new cluster",
+		"commit --duration 1s":                   "needs --jobs",
+		"failover --fault flood":                 "kill, pause or cut",
+		"failover --nodes 1":                     "3 replicas",
+		"scale --files 2000001":                  "too few",
+		"burst --store garage":                   "minio, seaweedfs or distant",
+		"metrics --kinds parquet/time":           "no kind of table",
+		"day --trouble rain":                     "give one of",
+		"day --trouble slow-downs --store local": "needs --store distant",
+		"burst --slots 5":                        "raise --slots",
+		"hot-table --hot-results 3 --json ":      "--hot-results",
 	} {
 		err := Bench(t.Context(), strings.Fields(args), io.Discard, io.Discard)
 		if err == nil || !strings.Contains(err.Error(), want) {

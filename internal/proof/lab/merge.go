@@ -32,7 +32,6 @@ type mergeFlags struct {
 	fileMB                      float64
 	storeDelay                  time.Duration
 	backlog                     uint
-	program                     string
 }
 
 var merge = scenario{
@@ -49,7 +48,7 @@ var merge = scenario{
 		f.StringVar(&m.keep, "keep", "", "copy the inputs to in/ and the outputs to out/ under this `folder`")
 		f.DurationVar(&m.storeDelay, "store-delay", 0, "time added to each request to the store")
 		f.UintVar(&m.backlog, "backlog", 0, "then give the worker this many such jobs at once")
-		f.StringVar(&m.program, "worker", "", "run this `program`, another build of tamp, as the worker (default: the lab's own)")
+		f.StringVar(&c.workerProgram, "worker", "", "run this `program`, another build of tamp, as the worker (default: the lab's own)")
 	},
 	check: func(c *config) error {
 		switch m := c.merge; {
@@ -103,7 +102,7 @@ func runMerge(ctx context.Context, b *bench) error {
 		return err
 	}
 	defer meter.close()
-	worker, err := startLoneWorker(ctx, b.cluster, b.merge.program)
+	worker, err := startLoneWorker(ctx, b.cluster, b.workerProgram)
 	if err != nil {
 		return err
 	}
@@ -161,7 +160,7 @@ func runMerge(ctx context.Context, b *bench) error {
 }
 
 // drainBacklog commits copies of the inputs to other cells, and times the worker until each has been merged.
-func (m *mergeRun) drainBacklog(ctx context.Context, worker *loneWorker, inputs []*tampv1.Run, r *mergeReport) (err error) {
+func (m *mergeRun) drainBacklog(ctx context.Context, worker *workerProgram, inputs []*tampv1.Run, r *mergeReport) (err error) {
 	if m.ingest, err = m.beginIngest(ctx, m.cluster.client(0), m.spec.GetName()); err != nil {
 		return err
 	}

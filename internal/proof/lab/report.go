@@ -65,6 +65,8 @@ type report struct {
 	*storeReport
 	*burstReport
 	*backfillReport
+	*metricsReport
+	*dayReport
 	*mergeReport
 	*policyReport
 	*idleReport

@@ -15,6 +15,7 @@ type scenario struct {
 	name, about string
 	realFiles   bool
 	preloads    bool // Jobs pile up before any worker polls.
+	ownTables   bool // The scenario creates the tables, and checks them.
 	defaults    func(*config)
 	flags       func(*config, *flag.FlagSet) // Those that only this scenario has. May be nil.
 	check       func(*config) error          // May be nil.
@@ -22,7 +23,7 @@ type scenario struct {
 }
 
 func scenarios() []scenario {
-	return []scenario{commit, cycle, burst, backfill, merge, policy, idle, hotTable, failover, rolling, overload, list, scale}
+	return []scenario{commit, cycle, burst, backfill, metrics, merge, policy, idle, hotTable, failover, rolling, overload, badDay, list, scale}
 }
 
 func findScenario(args []string, out io.Writer) (scenario, error) {

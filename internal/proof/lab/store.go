@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"flag"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/quarrystone/tamp/internal/dev/local"
 	"github.com/quarrystone/tamp/internal/proof/lab/distant"
+	"github.com/quarrystone/tamp/internal/proof/lab/outside"
 )
 
 const (
@@ -25,7 +28,7 @@ type storeFlags struct {
 }
 
 func (s *storeFlags) bind(f *flag.FlagSet) {
-	f.StringVar(&s.kind, "store", cmp.Or(s.kind, localStore), `local, which is "tamp store", or distant, a model of S3 in memory`)
+	f.StringVar(&s.kind, "store", cmp.Or(s.kind, localStore), `local, which is "tamp store"; distant, a model of S3 in memory; or minio or seaweedfs, from the PATH`)
 	s.model = distant.S3()
 	s.modelFlags = s.model.Bind(f)
 }
@@ -40,14 +43,14 @@ func (s *storeFlags) bindMadeUp(f *flag.FlagSet) {
 }
 
 func (s *storeFlags) check(given map[string]bool) error {
-	other := localStore
+	others := []string{localStore, outside.MinIO, outside.SeaweedFS}
 	if s.madeUp {
-		other = noStore
+		others = []string{noStore}
 	}
-	switch s.kind {
-	case distantStore:
+	switch {
+	case s.kind == distantStore:
 		return s.model.Check()
-	case other:
+	case slices.Contains(others, s.kind):
 		for _, name := range s.modelFlags {
 			if given[name] {
 				return fmt.Errorf("--%s needs --store distant", name)
@@ -55,7 +58,7 @@ func (s *storeFlags) check(given map[string]bool) error {
 		}
 		return nil
 	}
-	return fmt.Errorf("--store must be %s or distant", other)
+	return fmt.Errorf("--store must be %s or distant", strings.Join(others, ", "))
 }
 
 // billedTo returns the keys by which the distant store knows a kind of caller.
@@ -75,6 +78,8 @@ func (b *bench) reportStore() {
 	case b.report.storeReport != nil || !b.scenario.realFiles && store == nil:
 	case store != nil:
 		b.report.storeReport = &storeReport{b.store.model.String(), store.Partitions(), store.Bill()}
+	case b.cluster.outside != nil:
+		b.report.storeReport = &storeReport{Store: b.store.kind}
 	case b.cluster.local != nil:
 		b.report.storeReport = &storeReport{Store: "tamp store"}
 	default:

@@ -4,6 +4,8 @@ import (
 	"encoding/xml"
 	"errors"
 	"io"
+	"math"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/url"
@@ -32,6 +34,8 @@ type Store struct {
 	address string
 	watcher atomic.Pointer[Watcher]
 	joined  joinedParts
+	// refused has the bits of the share of requests that get SlowDown whatever their rate.
+	refused atomic.Uint64
 
 	mu      sync.RWMutex
 	objects btree.Map[string, *object]
@@ -58,6 +62,9 @@ func (s *Store) Config() *tampv1.Store {
 
 // Partitions returns how many folders or ranges have an allowance of their own.
 func (s *Store) Partitions() int { return s.limiter.count() }
+
+// RefuseAtRandom has this share of all requests answered with SlowDown from now on, as in an incident. 0 ends that.
+func (s *Store) RefuseAtRandom(share float64) { s.refused.Store(math.Float64bits(share)) }
 
 // Close drops every connection.
 func (s *Store) Close() error { return s.server.Close() }
@@ -127,7 +134,7 @@ func (s *Store) answer(c *call) error {
 		}
 		charged = c.doomed
 	}
-	admitted := s.limiter.admit(time.Now(), kind.writes(), charged...)
+	admitted := rand.Float64() >= math.Float64frombits(s.refused.Load()) && s.limiter.admit(time.Now(), kind.writes(), charged...)
 	time.Sleep(s.model.wait())
 	_, caller, _ := strings.Cut(c.Request.Header.Get("Authorization"), "Credential=")
 	caller, _, _ = strings.Cut(caller, "/")
