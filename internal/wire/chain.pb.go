@@ -929,7 +929,9 @@ type Cut struct {
 	Head string `protobuf:"bytes,4,opt,name=head,proto3" json:"head,omitempty"`
 	// Only the leader of this Raft term logs it. If a door could resend it to the next, one name could end two different
 	// logs: a copy of a disk may hold the first try, which never committed.
-	Term          uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	Term uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	// From level 5: the last purge that this leader has finished in its own segments, which the checkpoint is made of.
+	Purged        uint64 `protobuf:"varint,700,opt,name=purged,proto3" json:"purged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -995,6 +997,13 @@ func (x *Cut) GetHead() string {
 func (x *Cut) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
+	}
+	return 0
+}
+
+func (x *Cut) GetPurged() uint64 {
+	if x != nil {
+		return x.Purged
 	}
 	return 0
 }
@@ -1308,7 +1317,7 @@ const file_internal_wire_chain_proto_rawDesc = "" +
 	"\fsilent_after\x18= \x01(\tH\x00R\vsilentAfter\x12%\n" +
 	"\x04lull\x18> \x01(\v2\x0f.tamp.wire.LullH\x00R\x04lull\x12&\n" +
 	"\x0flooked_in_epoch\x18< \x01(\x04R\rlookedInEpochB\x06\n" +
-	"\x04step\"y\n" +
+	"\x04step\"\x92\x01\n" +
 	"\x03Cut\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\tR\x06parent\x12\x1e\n" +
@@ -1316,7 +1325,8 @@ const file_internal_wire_chain_proto_rawDesc = "" +
 	"checkpoint\x18\x03 \x01(\bR\n" +
 	"checkpoint\x12\x12\n" +
 	"\x04head\x18\x04 \x01(\tR\x04head\x12\x12\n" +
-	"\x04term\x18\x05 \x01(\x04R\x04term\"3\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x17\n" +
+	"\x06purged\x18\xbc\x05 \x01(\x04R\x06purged\"3\n" +
 	"\aSettled\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"3\n" +

@@ -592,7 +592,9 @@ type SavedDeletion struct {
 	// From level 4: it also takes unused categories out of the files of every cell.
 	Sweeps bool `protobuf:"varint,20,opt,name=sweeps,proto3" json:"sweeps,omitempty"`
 	// From level 4: the table had ordered categories when it was requested.
-	Ordered       bool `protobuf:"varint,21,opt,name=ordered,proto3" json:"ordered,omitempty"`
+	Ordered bool `protobuf:"varint,21,opt,name=ordered,proto3" json:"ordered,omitempty"`
+	// From level 5: set once its files have gone, and a purge has begun.
+	Erasure       *Erasure `protobuf:"bytes,700,opt,name=erasure,proto3" json:"erasure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -697,11 +699,18 @@ func (x *SavedDeletion) GetOrdered() bool {
 	return false
 }
 
+func (x *SavedDeletion) GetErasure() *Erasure {
+	if x != nil {
+		return x.Erasure
+	}
+	return nil
+}
+
 var File_internal_wire_deletion_proto protoreflect.FileDescriptor
 
 const file_internal_wire_deletion_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/wire/deletion.proto\x12\ttamp.wire\x1a\x1cproto/tamp/v1/deletion.proto\x1a\x1bproto/tamp/v1/rewrite.proto\"\xbc\x01\n" +
+	"\x1cinternal/wire/deletion.proto\x12\ttamp.wire\x1a\x1binternal/wire/erasure.proto\x1a\x1cproto/tamp/v1/deletion.proto\x1a\x1bproto/tamp/v1/rewrite.proto\"\xbc\x01\n" +
 	"\n" +
 	"DeleteRows\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12-\n" +
@@ -748,7 +757,7 @@ const file_internal_wire_deletion_proto_rawDesc = "" +
 	"\x03all\x18\x01 \x03(\v2\x0f.tamp.wire.CopyR\x03all\"M\n" +
 	"\x04Copy\x12(\n" +
 	"\x05shown\x18\x01 \x01(\v2\x12.tamp.v1.TableCopyR\x05shown\x12\x1b\n" +
-	"\tlast_hold\x18\x02 \x01(\x04R\blastHold\"\xd2\x02\n" +
+	"\tlast_hold\x18\x02 \x01(\x04R\blastHold\"\x81\x03\n" +
 	"\rSavedDeletion\x12'\n" +
 	"\x05shown\x18\x01 \x01(\v2\x11.tamp.v1.DeletionR\x05shown\x12*\n" +
 	"\x06filter\x18\x02 \x01(\v2\x12.tamp.v1.RowFilterR\x06filter\x12(\n" +
@@ -759,7 +768,8 @@ const file_internal_wire_deletion_proto_rawDesc = "" +
 	"\tlast_mark\x18\b \x01(\x04R\blastMark\x12!\n" +
 	"\flast_garbage\x18\a \x01(\x04R\vlastGarbage\x12\x16\n" +
 	"\x06sweeps\x18\x14 \x01(\bR\x06sweeps\x12\x18\n" +
-	"\aordered\x18\x15 \x01(\bR\aorderedB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
+	"\aordered\x18\x15 \x01(\bR\aordered\x12-\n" +
+	"\aerasure\x18\xbc\x05 \x01(\v2\x12.tamp.wire.ErasureR\aerasureB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_deletion_proto_rawDescOnce sync.Once
@@ -787,6 +797,7 @@ var file_internal_wire_deletion_proto_goTypes = []any{
 	(*v1.RowFilter)(nil),          // 9: tamp.v1.RowFilter
 	(*v1.AbandonedDeletions)(nil), // 10: tamp.v1.AbandonedDeletions
 	(*v1.TableCopy)(nil),          // 11: tamp.v1.TableCopy
+	(*Erasure)(nil),               // 12: tamp.wire.Erasure
 }
 var file_internal_wire_deletion_proto_depIdxs = []int32{
 	8,  // 0: tamp.wire.DeleteRows.deletion:type_name -> tamp.v1.Deletion
@@ -802,11 +813,12 @@ var file_internal_wire_deletion_proto_depIdxs = []int32{
 	8,  // 10: tamp.wire.SavedDeletion.shown:type_name -> tamp.v1.Deletion
 	9,  // 11: tamp.wire.SavedDeletion.filter:type_name -> tamp.v1.RowFilter
 	3,  // 12: tamp.wire.SavedDeletion.left:type_name -> tamp.wire.CellRange
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	12, // 13: tamp.wire.SavedDeletion.erasure:type_name -> tamp.wire.Erasure
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_deletion_proto_init() }
@@ -814,6 +826,7 @@ func file_internal_wire_deletion_proto_init() {
 	if File_internal_wire_deletion_proto != nil {
 		return
 	}
+	file_internal_wire_erasure_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

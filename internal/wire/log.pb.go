@@ -130,6 +130,7 @@ type Command struct {
 	//	*Command_DeletionProgress
 	//	*Command_Join
 	//	*Command_DownsamplingStep
+	//	*Command_Erasure
 	//	*Command_Condemn
 	//	*Command_Collected
 	//	*Command_Reincarnate
@@ -410,6 +411,15 @@ func (x *Command) GetDownsamplingStep() *DownsamplingStep {
 	if x != nil {
 		if x, ok := x.Op.(*Command_DownsamplingStep); ok {
 			return x.DownsamplingStep
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetErasure() *ErasureStep {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Erasure); ok {
+			return x.Erasure
 		}
 	}
 	return nil
@@ -757,6 +767,11 @@ type Command_DownsamplingStep struct {
 	DownsamplingStep *DownsamplingStep `protobuf:"bytes,400,opt,name=downsampling_step,json=downsamplingStep,proto3,oneof"`
 }
 
+type Command_Erasure struct {
+	// From the chore that erases deleted rows.
+	Erasure *ErasureStep `protobuf:"bytes,700,opt,name=erasure,proto3,oneof"`
+}
+
 type Command_Condemn struct {
 	// From the collector.
 	Condemn *Condemn `protobuf:"bytes,201,opt,name=condemn,proto3,oneof"`
@@ -923,6 +938,8 @@ func (*Command_DeletionProgress) isCommand_Op() {}
 func (*Command_Join) isCommand_Op() {}
 
 func (*Command_DownsamplingStep) isCommand_Op() {}
+
+func (*Command_Erasure) isCommand_Op() {}
 
 func (*Command_Condemn) isCommand_Op() {}
 
@@ -1343,12 +1360,12 @@ var File_internal_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_wire_log_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/wire/log.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x1cinternal/wire/deletion.proto\x1a internal/wire/downsampling.proto\x1a\x1ainternal/wire/import.proto\x1a\x17internal/wire/job.proto\x1a\x18internal/wire/join.proto\x1a\x19internal/wire/lease.proto\x1a\x1dinternal/wire/migration.proto\x1a\x1ainternal/wire/record.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1cinternal/wire/reprieve.proto\x1a\x1binternal/wire/rewrite.proto\x1a\x1binternal/wire/salvage.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1cproto/tamp/v1/deletion.proto\x1a\x1bproto/tamp/v1/iceberg.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x18proto/tamp/v1/once.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x18proto/tamp/v1/tamp.proto\"\x80\x01\n" +
+	"\x17internal/wire/log.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x1cinternal/wire/deletion.proto\x1a internal/wire/downsampling.proto\x1a\x1binternal/wire/erasure.proto\x1a\x1ainternal/wire/import.proto\x1a\x17internal/wire/job.proto\x1a\x18internal/wire/join.proto\x1a\x19internal/wire/lease.proto\x1a\x1dinternal/wire/migration.proto\x1a\x1ainternal/wire/record.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1cinternal/wire/reprieve.proto\x1a\x1binternal/wire/rewrite.proto\x1a\x1binternal/wire/salvage.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1cproto/tamp/v1/deletion.proto\x1a\x1bproto/tamp/v1/iceberg.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x18proto/tamp/v1/once.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x18proto/tamp/v1/tamp.proto\"\x80\x01\n" +
 	"\x05Entry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12.\n" +
 	"\bcommands\x18\x02 \x03(\v2\x12.tamp.wire.CommandR\bcommands\x12\x15\n" +
 	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\x12\x17\n" +
-	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\"\xe4\x16\n" +
+	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\"\x99\x17\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12\x15\n" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x123\n" +
@@ -1377,7 +1394,8 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x0estart_rewrites\x18\xde\x02 \x01(\v2\x18.tamp.wire.StartRewritesH\x00R\rstartRewrites\x12K\n" +
 	"\x11deletion_progress\x18\xdf\x02 \x01(\v2\x1b.tamp.wire.DeletionProgressH\x00R\x10deletionProgress\x12&\n" +
 	"\x04join\x18\xac\x02 \x01(\v2\x0f.tamp.wire.JoinH\x00R\x04join\x12K\n" +
-	"\x11downsampling_step\x18\x90\x03 \x01(\v2\x1b.tamp.wire.DownsamplingStepH\x00R\x10downsamplingStep\x12/\n" +
+	"\x11downsampling_step\x18\x90\x03 \x01(\v2\x1b.tamp.wire.DownsamplingStepH\x00R\x10downsamplingStep\x123\n" +
+	"\aerasure\x18\xbc\x05 \x01(\v2\x16.tamp.wire.ErasureStepH\x00R\aerasure\x12/\n" +
 	"\acondemn\x18\xc9\x01 \x01(\v2\x12.tamp.wire.CondemnH\x00R\acondemn\x124\n" +
 	"\tcollected\x18\f \x01(\v2\x14.tamp.wire.CollectedH\x00R\tcollected\x12:\n" +
 	"\vreincarnate\x18\r \x01(\v2\x16.tamp.wire.ReincarnateH\x00R\vreincarnate\x126\n" +
@@ -1477,30 +1495,31 @@ var file_internal_wire_log_proto_goTypes = []any{
 	(*DeletionProgress)(nil),           // 22: tamp.wire.DeletionProgress
 	(*Join)(nil),                       // 23: tamp.wire.Join
 	(*DownsamplingStep)(nil),           // 24: tamp.wire.DownsamplingStep
-	(*Condemn)(nil),                    // 25: tamp.wire.Condemn
-	(*RecoveryStep)(nil),               // 26: tamp.wire.RecoveryStep
-	(*SalvageStep)(nil),                // 27: tamp.wire.SalvageStep
-	(*EarlierStep)(nil),                // 28: tamp.wire.EarlierStep
-	(*BackupStep)(nil),                 // 29: tamp.wire.BackupStep
-	(*ChainStep)(nil),                  // 30: tamp.wire.ChainStep
-	(*MigrationStep)(nil),              // 31: tamp.wire.MigrationStep
-	(*Reprieve)(nil),                   // 32: tamp.wire.Reprieve
-	(*v1.CreateCredentialRequest)(nil), // 33: tamp.v1.CreateCredentialRequest
-	(*v1.RevokeCredentialRequest)(nil), // 34: tamp.v1.RevokeCredentialRequest
-	(*v1.Credential)(nil),              // 35: tamp.v1.Credential
-	(*v1.CreateTableRequest)(nil),      // 36: tamp.v1.CreateTableRequest
-	(*v1.AlterTableRequest)(nil),       // 37: tamp.v1.AlterTableRequest
-	(*v1.DropTableRequest)(nil),        // 38: tamp.v1.DropTableRequest
-	(*v1.CancelJobRequest)(nil),        // 39: tamp.v1.CancelJobRequest
-	(*DeleteRows)(nil),                 // 40: tamp.wire.DeleteRows
-	(*v1.CancelDeletionRequest)(nil),   // 41: tamp.v1.CancelDeletionRequest
-	(*v1.ConfigureRequest)(nil),        // 42: tamp.v1.ConfigureRequest
-	(*ClusterRecord)(nil),              // 43: tamp.wire.ClusterRecord
-	(*v1.Placement)(nil),               // 44: tamp.v1.Placement
-	(*v1.ImportRequest)(nil),           // 45: tamp.v1.ImportRequest
-	(*ReservePaths)(nil),               // 46: tamp.wire.ReservePaths
-	(*v1.ReleaseUnneededRequest)(nil),  // 47: tamp.v1.ReleaseUnneededRequest
-	(*v1.SubmitJobRequest)(nil),        // 48: tamp.v1.SubmitJobRequest
+	(*ErasureStep)(nil),                // 25: tamp.wire.ErasureStep
+	(*Condemn)(nil),                    // 26: tamp.wire.Condemn
+	(*RecoveryStep)(nil),               // 27: tamp.wire.RecoveryStep
+	(*SalvageStep)(nil),                // 28: tamp.wire.SalvageStep
+	(*EarlierStep)(nil),                // 29: tamp.wire.EarlierStep
+	(*BackupStep)(nil),                 // 30: tamp.wire.BackupStep
+	(*ChainStep)(nil),                  // 31: tamp.wire.ChainStep
+	(*MigrationStep)(nil),              // 32: tamp.wire.MigrationStep
+	(*Reprieve)(nil),                   // 33: tamp.wire.Reprieve
+	(*v1.CreateCredentialRequest)(nil), // 34: tamp.v1.CreateCredentialRequest
+	(*v1.RevokeCredentialRequest)(nil), // 35: tamp.v1.RevokeCredentialRequest
+	(*v1.Credential)(nil),              // 36: tamp.v1.Credential
+	(*v1.CreateTableRequest)(nil),      // 37: tamp.v1.CreateTableRequest
+	(*v1.AlterTableRequest)(nil),       // 38: tamp.v1.AlterTableRequest
+	(*v1.DropTableRequest)(nil),        // 39: tamp.v1.DropTableRequest
+	(*v1.CancelJobRequest)(nil),        // 40: tamp.v1.CancelJobRequest
+	(*DeleteRows)(nil),                 // 41: tamp.wire.DeleteRows
+	(*v1.CancelDeletionRequest)(nil),   // 42: tamp.v1.CancelDeletionRequest
+	(*v1.ConfigureRequest)(nil),        // 43: tamp.v1.ConfigureRequest
+	(*ClusterRecord)(nil),              // 44: tamp.wire.ClusterRecord
+	(*v1.Placement)(nil),               // 45: tamp.v1.Placement
+	(*v1.ImportRequest)(nil),           // 46: tamp.v1.ImportRequest
+	(*ReservePaths)(nil),               // 47: tamp.wire.ReservePaths
+	(*v1.ReleaseUnneededRequest)(nil),  // 48: tamp.v1.ReleaseUnneededRequest
+	(*v1.SubmitJobRequest)(nil),        // 49: tamp.v1.SubmitJobRequest
 }
 var file_internal_wire_log_proto_depIdxs = []int32{
 	1,  // 0: tamp.wire.Entry.commands:type_name -> tamp.wire.Command
@@ -1524,38 +1543,39 @@ var file_internal_wire_log_proto_depIdxs = []int32{
 	22, // 18: tamp.wire.Command.deletion_progress:type_name -> tamp.wire.DeletionProgress
 	23, // 19: tamp.wire.Command.join:type_name -> tamp.wire.Join
 	24, // 20: tamp.wire.Command.downsampling_step:type_name -> tamp.wire.DownsamplingStep
-	25, // 21: tamp.wire.Command.condemn:type_name -> tamp.wire.Condemn
-	2,  // 22: tamp.wire.Command.collected:type_name -> tamp.wire.Collected
-	3,  // 23: tamp.wire.Command.reincarnate:type_name -> tamp.wire.Reincarnate
-	26, // 24: tamp.wire.Command.recovery:type_name -> tamp.wire.RecoveryStep
-	27, // 25: tamp.wire.Command.salvage:type_name -> tamp.wire.SalvageStep
-	28, // 26: tamp.wire.Command.earlier:type_name -> tamp.wire.EarlierStep
-	29, // 27: tamp.wire.Command.backup:type_name -> tamp.wire.BackupStep
-	4,  // 28: tamp.wire.Command.divergence:type_name -> tamp.wire.Divergence
-	30, // 29: tamp.wire.Command.chain:type_name -> tamp.wire.ChainStep
-	31, // 30: tamp.wire.Command.migration:type_name -> tamp.wire.MigrationStep
-	32, // 31: tamp.wire.Command.reprieve:type_name -> tamp.wire.Reprieve
-	33, // 32: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
-	34, // 33: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
-	35, // 34: tamp.wire.Command.copy_credential:type_name -> tamp.v1.Credential
-	36, // 35: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
-	37, // 36: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
-	38, // 37: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
-	39, // 38: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
-	40, // 39: tamp.wire.Command.delete_rows:type_name -> tamp.wire.DeleteRows
-	41, // 40: tamp.wire.Command.cancel_deletion:type_name -> tamp.v1.CancelDeletionRequest
-	42, // 41: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
-	43, // 42: tamp.wire.Command.copy_cluster:type_name -> tamp.wire.ClusterRecord
-	44, // 43: tamp.wire.Command.place:type_name -> tamp.v1.Placement
-	45, // 44: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
-	46, // 45: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
-	47, // 46: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
-	48, // 47: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	25, // 21: tamp.wire.Command.erasure:type_name -> tamp.wire.ErasureStep
+	26, // 22: tamp.wire.Command.condemn:type_name -> tamp.wire.Condemn
+	2,  // 23: tamp.wire.Command.collected:type_name -> tamp.wire.Collected
+	3,  // 24: tamp.wire.Command.reincarnate:type_name -> tamp.wire.Reincarnate
+	27, // 25: tamp.wire.Command.recovery:type_name -> tamp.wire.RecoveryStep
+	28, // 26: tamp.wire.Command.salvage:type_name -> tamp.wire.SalvageStep
+	29, // 27: tamp.wire.Command.earlier:type_name -> tamp.wire.EarlierStep
+	30, // 28: tamp.wire.Command.backup:type_name -> tamp.wire.BackupStep
+	4,  // 29: tamp.wire.Command.divergence:type_name -> tamp.wire.Divergence
+	31, // 30: tamp.wire.Command.chain:type_name -> tamp.wire.ChainStep
+	32, // 31: tamp.wire.Command.migration:type_name -> tamp.wire.MigrationStep
+	33, // 32: tamp.wire.Command.reprieve:type_name -> tamp.wire.Reprieve
+	34, // 33: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
+	35, // 34: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
+	36, // 35: tamp.wire.Command.copy_credential:type_name -> tamp.v1.Credential
+	37, // 36: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
+	38, // 37: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
+	39, // 38: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
+	40, // 39: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
+	41, // 40: tamp.wire.Command.delete_rows:type_name -> tamp.wire.DeleteRows
+	42, // 41: tamp.wire.Command.cancel_deletion:type_name -> tamp.v1.CancelDeletionRequest
+	43, // 42: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
+	44, // 43: tamp.wire.Command.copy_cluster:type_name -> tamp.wire.ClusterRecord
+	45, // 44: tamp.wire.Command.place:type_name -> tamp.v1.Placement
+	46, // 45: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
+	47, // 46: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
+	48, // 47: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
+	49, // 48: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_log_proto_init() }
@@ -1567,6 +1587,7 @@ func file_internal_wire_log_proto_init() {
 	file_internal_wire_chain_proto_init()
 	file_internal_wire_deletion_proto_init()
 	file_internal_wire_downsampling_proto_init()
+	file_internal_wire_erasure_proto_init()
 	file_internal_wire_import_proto_init()
 	file_internal_wire_job_proto_init()
 	file_internal_wire_join_proto_init()
@@ -1598,6 +1619,7 @@ func file_internal_wire_log_proto_init() {
 		(*Command_DeletionProgress)(nil),
 		(*Command_Join)(nil),
 		(*Command_DownsamplingStep)(nil),
+		(*Command_Erasure)(nil),
 		(*Command_Condemn)(nil),
 		(*Command_Collected)(nil),
 		(*Command_Reincarnate)(nil),

@@ -554,19 +554,20 @@ type Outcome struct {
 	// A job's inputs are left out of the lease and given packed, to be expanded off the step loop.
 	Lease *v1.Lease `protobuf:"bytes,2,opt,name=lease,proto3" json:"lease,omitempty"`
 	// A string only so that it is shared and never copied. The generated code does not check for UTF-8.
-	PackedInputs string         `protobuf:"bytes,3,opt,name=packed_inputs,json=packedInputs,proto3" json:"packed_inputs,omitempty"`
-	TableId      uint64         `protobuf:"varint,4,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
-	Root         string         `protobuf:"bytes,5,opt,name=root,proto3" json:"root,omitempty"`
-	Verdict      *v1.Verdict    `protobuf:"bytes,6,opt,name=verdict,proto3" json:"verdict,omitempty"`
-	Refusal      *v1.Refusal    `protobuf:"bytes,7,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	Table        *v1.Table      `protobuf:"bytes,8,opt,name=table,proto3" json:"table,omitempty"`
-	Edition      *v1.Edition    `protobuf:"bytes,450,opt,name=edition,proto3" json:"edition,omitempty"`
-	Credential   *v1.Credential `protobuf:"bytes,40,opt,name=credential,proto3" json:"credential,omitempty"`
-	Cluster      *ClusterRecord `protobuf:"bytes,9,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Placement    *v1.Placement  `protobuf:"bytes,140,opt,name=placement,proto3" json:"placement,omitempty"`
-	Present      []bool         `protobuf:"varint,30,rep,packed,name=present,proto3" json:"present,omitempty"`
-	Job          uint64         `protobuf:"varint,31,opt,name=job,proto3" json:"job,omitempty"`
-	Deletion     *v1.Deletion   `protobuf:"bytes,350,opt,name=deletion,proto3" json:"deletion,omitempty"`
+	PackedInputs string          `protobuf:"bytes,3,opt,name=packed_inputs,json=packedInputs,proto3" json:"packed_inputs,omitempty"`
+	TableId      uint64          `protobuf:"varint,4,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	Root         string          `protobuf:"bytes,5,opt,name=root,proto3" json:"root,omitempty"`
+	Verdict      *v1.Verdict     `protobuf:"bytes,6,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	Refusal      *v1.Refusal     `protobuf:"bytes,7,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Table        *v1.Table       `protobuf:"bytes,8,opt,name=table,proto3" json:"table,omitempty"`
+	Edition      *v1.Edition     `protobuf:"bytes,450,opt,name=edition,proto3" json:"edition,omitempty"`
+	Credential   *v1.Credential  `protobuf:"bytes,40,opt,name=credential,proto3" json:"credential,omitempty"`
+	Cluster      *ClusterRecord  `protobuf:"bytes,9,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Placement    *v1.Placement   `protobuf:"bytes,140,opt,name=placement,proto3" json:"placement,omitempty"`
+	Present      []bool          `protobuf:"varint,30,rep,packed,name=present,proto3" json:"present,omitempty"`
+	Job          uint64          `protobuf:"varint,31,opt,name=job,proto3" json:"job,omitempty"`
+	Deletion     *v1.Deletion    `protobuf:"bytes,350,opt,name=deletion,proto3" json:"deletion,omitempty"`
+	Erasure      *ErasureOutcome `protobuf:"bytes,700,opt,name=erasure,proto3" json:"erasure,omitempty"`
 	// Only part of the command was carried out, to keep its entry short. Send it again.
 	Unfinished bool `protobuf:"varint,60,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
 	// The table's totals still count the runs of a large drop. A read gives exact ones.
@@ -722,6 +723,13 @@ func (x *Outcome) GetDeletion() *v1.Deletion {
 	return nil
 }
 
+func (x *Outcome) GetErasure() *ErasureOutcome {
+	if x != nil {
+		return x.Erasure
+	}
+	return nil
+}
+
 func (x *Outcome) GetUnfinished() bool {
 	if x != nil {
 		return x.Unfinished
@@ -796,7 +804,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x17internal/wire/log.proto\x1a\x1ainternal/wire/record.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1binternal/wire/salvage.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1cproto/tamp/v1/deletion.proto\x1a\x1bproto/tamp/v1/iceberg.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x19proto/tamp/v1/table.proto\"\xf7\x02\n" +
+	"\x18internal/wire/peer.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x1binternal/wire/erasure.proto\x1a\x17internal/wire/log.proto\x1a\x1ainternal/wire/record.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1binternal/wire/salvage.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1cproto/tamp/v1/deletion.proto\x1a\x1bproto/tamp/v1/iceberg.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x19proto/tamp/v1/table.proto\"\xf7\x02\n" +
 	"\aForward\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04door\x18\x02 \x01(\x06R\x04door\x12\x17\n" +
@@ -846,7 +854,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"needs_cuts\x18\b \x01(\bR\tneedsCuts\x12\x1b\n" +
 	"\tusual_job\x18\t \x01(\x03R\busualJob\x12,\n" +
 	"\x12needs_memory_bytes\x18\n" +
-	" \x01(\x04R\x10needsMemoryBytes\"\xd0\a\n" +
+	" \x01(\x04R\x10needsMemoryBytes\"\x86\b\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x05lease\x18\x02 \x01(\v2\x0e.tamp.v1.LeaseR\x05lease\x12#\n" +
@@ -864,7 +872,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\tplacement\x18\x8c\x01 \x01(\v2\x12.tamp.v1.PlacementR\tplacement\x12\x18\n" +
 	"\apresent\x18\x1e \x03(\bR\apresent\x12\x10\n" +
 	"\x03job\x18\x1f \x01(\x04R\x03job\x12.\n" +
-	"\bdeletion\x18\xde\x02 \x01(\v2\x11.tamp.v1.DeletionR\bdeletion\x12\x1e\n" +
+	"\bdeletion\x18\xde\x02 \x01(\v2\x11.tamp.v1.DeletionR\bdeletion\x124\n" +
+	"\aerasure\x18\xbc\x05 \x01(\v2\x19.tamp.wire.ErasureOutcomeR\aerasure\x12\x1e\n" +
 	"\n" +
 	"unfinished\x18< \x01(\bR\n" +
 	"unfinished\x12\x1e\n" +
@@ -893,27 +902,28 @@ func file_internal_wire_peer_proto_rawDescGZIP() []byte {
 
 var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_wire_peer_proto_goTypes = []any{
-	(*Forward)(nil),       // 0: tamp.wire.Forward
-	(*UsualJob)(nil),      // 1: tamp.wire.UsualJob
-	(*Shortage)(nil),      // 2: tamp.wire.Shortage
-	(*Report)(nil),        // 3: tamp.wire.Report
-	(*Offer)(nil),         // 4: tamp.wire.Offer
-	(*Outcome)(nil),       // 5: tamp.wire.Outcome
-	(*Command)(nil),       // 6: tamp.wire.Command
-	(*v1.Lease)(nil),      // 7: tamp.v1.Lease
-	(*v1.Verdict)(nil),    // 8: tamp.v1.Verdict
-	(*v1.Refusal)(nil),    // 9: tamp.v1.Refusal
-	(*v1.Table)(nil),      // 10: tamp.v1.Table
-	(*v1.Edition)(nil),    // 11: tamp.v1.Edition
-	(*v1.Credential)(nil), // 12: tamp.v1.Credential
-	(*ClusterRecord)(nil), // 13: tamp.wire.ClusterRecord
-	(*v1.Placement)(nil),  // 14: tamp.v1.Placement
-	(*v1.Deletion)(nil),   // 15: tamp.v1.Deletion
-	(*BackupHold)(nil),    // 16: tamp.wire.BackupHold
-	(*Chain)(nil),         // 17: tamp.wire.Chain
-	(*Recovery)(nil),      // 18: tamp.wire.Recovery
-	(*SalvageAnswer)(nil), // 19: tamp.wire.SalvageAnswer
-	(*Earlier)(nil),       // 20: tamp.wire.Earlier
+	(*Forward)(nil),        // 0: tamp.wire.Forward
+	(*UsualJob)(nil),       // 1: tamp.wire.UsualJob
+	(*Shortage)(nil),       // 2: tamp.wire.Shortage
+	(*Report)(nil),         // 3: tamp.wire.Report
+	(*Offer)(nil),          // 4: tamp.wire.Offer
+	(*Outcome)(nil),        // 5: tamp.wire.Outcome
+	(*Command)(nil),        // 6: tamp.wire.Command
+	(*v1.Lease)(nil),       // 7: tamp.v1.Lease
+	(*v1.Verdict)(nil),     // 8: tamp.v1.Verdict
+	(*v1.Refusal)(nil),     // 9: tamp.v1.Refusal
+	(*v1.Table)(nil),       // 10: tamp.v1.Table
+	(*v1.Edition)(nil),     // 11: tamp.v1.Edition
+	(*v1.Credential)(nil),  // 12: tamp.v1.Credential
+	(*ClusterRecord)(nil),  // 13: tamp.wire.ClusterRecord
+	(*v1.Placement)(nil),   // 14: tamp.v1.Placement
+	(*v1.Deletion)(nil),    // 15: tamp.v1.Deletion
+	(*ErasureOutcome)(nil), // 16: tamp.wire.ErasureOutcome
+	(*BackupHold)(nil),     // 17: tamp.wire.BackupHold
+	(*Chain)(nil),          // 18: tamp.wire.Chain
+	(*Recovery)(nil),       // 19: tamp.wire.Recovery
+	(*SalvageAnswer)(nil),  // 20: tamp.wire.SalvageAnswer
+	(*Earlier)(nil),        // 21: tamp.wire.Earlier
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
 	6,  // 0: tamp.wire.Forward.commands:type_name -> tamp.wire.Command
@@ -930,17 +940,18 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	13, // 11: tamp.wire.Outcome.cluster:type_name -> tamp.wire.ClusterRecord
 	14, // 12: tamp.wire.Outcome.placement:type_name -> tamp.v1.Placement
 	15, // 13: tamp.wire.Outcome.deletion:type_name -> tamp.v1.Deletion
-	16, // 14: tamp.wire.Outcome.backup:type_name -> tamp.wire.BackupHold
-	16, // 15: tamp.wire.Outcome.tags:type_name -> tamp.wire.BackupHold
-	17, // 16: tamp.wire.Outcome.chain:type_name -> tamp.wire.Chain
-	18, // 17: tamp.wire.Outcome.recovery:type_name -> tamp.wire.Recovery
-	19, // 18: tamp.wire.Outcome.salvage:type_name -> tamp.wire.SalvageAnswer
-	20, // 19: tamp.wire.Outcome.earlier:type_name -> tamp.wire.Earlier
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	16, // 14: tamp.wire.Outcome.erasure:type_name -> tamp.wire.ErasureOutcome
+	17, // 15: tamp.wire.Outcome.backup:type_name -> tamp.wire.BackupHold
+	17, // 16: tamp.wire.Outcome.tags:type_name -> tamp.wire.BackupHold
+	18, // 17: tamp.wire.Outcome.chain:type_name -> tamp.wire.Chain
+	19, // 18: tamp.wire.Outcome.recovery:type_name -> tamp.wire.Recovery
+	20, // 19: tamp.wire.Outcome.salvage:type_name -> tamp.wire.SalvageAnswer
+	21, // 20: tamp.wire.Outcome.earlier:type_name -> tamp.wire.Earlier
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -950,6 +961,7 @@ func file_internal_wire_peer_proto_init() {
 	}
 	file_internal_wire_backup_proto_init()
 	file_internal_wire_chain_proto_init()
+	file_internal_wire_erasure_proto_init()
 	file_internal_wire_log_proto_init()
 	file_internal_wire_record_proto_init()
 	file_internal_wire_recovery_proto_init()

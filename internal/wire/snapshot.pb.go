@@ -441,6 +441,8 @@ type TableHeader struct {
 	Borrowed    bool   `protobuf:"varint,34,opt,name=borrowed,proto3" json:"borrowed,omitempty"`
 	// From level 4: its first import came after its shard had left the levels that knew nothing of borrowing.
 	BorrowingKnown bool `protobuf:"varint,45,opt,name=borrowing_known,json=borrowingKnown,proto3" json:"borrowing_known,omitempty"`
+	// From level 5: a folder that has every imported path, or its original. Empty means the whole bucket.
+	ImportedUnder string `protobuf:"bytes,700,opt,name=imported_under,json=importedUnder,proto3" json:"imported_under,omitempty"`
 	// From level 4.
 	ChangedElsewhere bool `protobuf:"varint,460,opt,name=changed_elsewhere,json=changedElsewhere,proto3" json:"changed_elsewhere,omitempty"`
 	WasHandedOver    bool `protobuf:"varint,461,opt,name=was_handed_over,json=wasHandedOver,proto3" json:"was_handed_over,omitempty"`
@@ -655,6 +657,13 @@ func (x *TableHeader) GetBorrowingKnown() bool {
 		return x.BorrowingKnown
 	}
 	return false
+}
+
+func (x *TableHeader) GetImportedUnder() string {
+	if x != nil {
+		return x.ImportedUnder
+	}
+	return ""
 }
 
 func (x *TableHeader) GetChangedElsewhere() bool {
@@ -1203,7 +1212,7 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\rretired_files\x18\x02 \x01(\x04R\fretiredFiles\x12%\n" +
 	"\x0eexpired_leases\x18\x03 \x01(\x04R\rexpiredLeases\x12%\n" +
 	"\x0eingested_bytes\x18\x04 \x01(\x04R\ringestedBytes\x12!\n" +
-	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\x99\r\n" +
+	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\xc1\r\n" +
 	"\vTableHeader\x12&\n" +
 	"\x0eingested_bytes\x18\x96\x01 \x01(\x04R\ringestedBytes\x12\x1e\n" +
 	"\n" +
@@ -1228,7 +1237,8 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\fimport_began\x18# \x01(\x04R\vimportBegan\x12\x1a\n" +
 	"\breleased\x18  \x01(\x04R\breleased\x12\x1a\n" +
 	"\bborrowed\x18\" \x01(\bR\bborrowed\x12'\n" +
-	"\x0fborrowing_known\x18- \x01(\bR\x0eborrowingKnown\x12,\n" +
+	"\x0fborrowing_known\x18- \x01(\bR\x0eborrowingKnown\x12&\n" +
+	"\x0eimported_under\x18\xbc\x05 \x01(\tR\rimportedUnder\x12,\n" +
 	"\x11changed_elsewhere\x18\xcc\x03 \x01(\bR\x10changedElsewhere\x12'\n" +
 	"\x0fwas_handed_over\x18\xcd\x03 \x01(\bR\rwasHandedOver\x12\x12\n" +
 	"\x04kept\x182 \x01(\x04R\x04kept\x12#\n" +

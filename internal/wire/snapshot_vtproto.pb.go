@@ -436,6 +436,15 @@ func (m *TableHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ImportedUnder) > 0 {
+		i -= len(m.ImportedUnder)
+		copy(dAtA[i:], m.ImportedUnder)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ImportedUnder)))
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.WasHandedOver {
 		i--
 		if m.WasHandedOver {
@@ -1551,6 +1560,10 @@ func (m *TableHeader) SizeVT() (n int) {
 	}
 	if m.WasHandedOver {
 		n += 3
+	}
+	l = len(m.ImportedUnder)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3869,6 +3882,38 @@ func (m *TableHeader) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WasHandedOver = bool(v != 0)
+		case 700:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportedUnder", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ImportedUnder = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
