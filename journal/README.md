@@ -56,6 +56,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Backing off by table](backing-off-by-table.md) | How are failing tables kept from delaying sound ones? |
 | [An uneven fleet, and who is believed](an-uneven-fleet.md) | What becomes of a job that is too large for its workers, and when is a run called bad? |
 | [Workers hold back](workers-hold-back.md) | What stops a failing worker from taking every job? |
+| [Merges by key range](merges-by-key-range.md) | How can a large merge be divided without rewriting its files to cut them? A design. |
 
 ## Replication
 
@@ -136,6 +137,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Unneeded objects](unneeded-objects.md) | When may an imported object go? |
 | [Retention and wall clocks](retention-and-wall-clocks.md) | How far is a clock trusted to remove data? |
 | [Removing and replacing files](removing-and-replacing-files.md) | How does a bad file leave its table? |
+| [Packs](packs.md) | How can many small files share one object? A design. |
 
 ## Operating
 

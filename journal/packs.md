@@ -1,0 +1,75 @@
+# How can many small files share one object?
+
+**A design, not yet built.** The figures are from throwaway prototypes of the fifth release, with one run each unless a range is given.
+
+## The problem
+
+A job of ten kilobyte files takes 22 requests: ten uploads, ten reads, an output and its check. MinIO serves 99 such jobs a second on 16 cores and SeaweedFS 190, where the target is 500.
+Uploads are most of the bill. A leaner S3 client gained nothing on MinIO, so only fewer requests can help.
+
+## The options
+
+| | Packs | An inbox |
+| --- | --- | --- |
+| Idea | A client uploads the small files of one shard's concurrent ingests as one object. Each stays a file of its own table, and is read by range. | Tenants are partitions of one table. A flush is one file in a special partition, and a job spreads its rows to the cells. |
+| Gain | On MinIO, 2.6 times the rate with one file an ingest, and 4 times with flushes of 500. A third to a fifth of the bill. | By arithmetic, a 125th of the bill when every table is flushed, against a sixth for packs |
+| Writers | Unchanged | Must keep all tenants in one table, and so in one shard |
+| Readers | Must read ranges | Must read the inbox beside each cell, and filter its rows |
+| What it bends | A listed path is no object | A key lives in one cell. Deletions, joins, retention and the order of runs all rest on that. |
+
+Packs are chosen. They keep every table's own settings, verdicts and rights, and serve any format. The inbox would serve only formats whose rows Tamp can assign to cells.
+
+## The design
+
+A table asks for packs. A *pack* has at most 512 files and 1 MiB, from ingests of one shard and one credential. A packed file has at most 256 KiB, and a checksum. Merges' outputs are never packed.
+
+**A packed file is an ordinary file with its own token.** Its path also says where it lies: the pack's name, the file's number in the pack, and its offset.
+That is in the path because garbage records, backups and salvage keep little but paths. No object has that path, so a program that does not know packs cannot misread one.
+A pack's name has its credential, the first and last of its files' tokens, its number of files, its size and a serial number. Each copy or retry of the upload takes a new serial number, so no two writes race for one name.
+
+For each pack of which a file has committed, the shard keeps which of its files have committed, and how many of those are still *known*: live, dropped, kept for a backup or waiting as garbage.
+
+| Rule | A case |
+| --- | --- |
+| 1. A pack with a known file stays. | Tables A and B share a pack. A's file is merged and collected, but a backup names B's. The pack stays until that backup has expired. |
+| 2. A pack with a file that has not committed stays while any token in its range is open. | A's file is collected while B's writer is paused. Nothing is known, yet B can still commit. |
+| 3. A file commits only under an open token in its pack's range, from the pack's credential, and only once. | Once the pack has gone, B's token is closed, so its commit is late. Under a new token the bytes must be uploaded again. |
+| 4. A pack with a file that never committed goes only as an orphan would: in the epoch of its tokens, and after a link has settled. | A takeover keeps A's commit and loses B's, which was acknowledged. The pack then has the only copy of B's rows, and stays for a salvage. |
+| 5. A pack whose files have all committed and been collected needs no further delay. | Each file was condemned in a settled link, so no history can need it again. |
+
+An exhaustive model of one pack of three files, with settling, rewinds, a takeover and a copy of the cluster, lost nothing in 9,417 states, and lost rows within seven steps when any clause was left out. It models the rules with a count of commits, and no code.
+
+## What a second reading changed
+
+A model that had not written the first design read it against the catalog. Nothing here was run.
+
+- **A count of commits is not enough, so the record says which files have committed.** A writer that commits one range twice, under two tokens, would bring the count to the pack's number of files while another file has not committed. Rule 5 would then delete that file's only copy.
+- **A pack belongs to one credential.** Otherwise a writer that is limited to table A could commit a range of a pack of table B's writer, and so mark B's file as committed.
+- **Rule 2 ends once all files have committed.** A pack's range may include a pin's or a job's token, which can stay open for an hour.
+- **A pack can become an earlier epoch's upload late.** If an operator removes such uploads while a pack still has a known file, that pack must be counted again, and named in status, when its last file goes.
+- **One paused table holds every partly committed pack of its shard,** since the pack's name does not say whose the uncommitted file was. Status must name that table.
+- **A lagging copy of the bucket loses a pack's ingests together.** A restore must name each of them, and must not rebuild from a file that was condemned, though its bytes are still in a pack.
+
+## What follows for the rest
+
+| Part | Treatment |
+| --- | --- |
+| Writers | The run writer keeps a small file's bytes, within a budget. The commit or the flush gathers them by shard, and uploads while the next pack gathers. A lone file goes as a plain object, so a lone writer waits for nobody. Gathering in the write itself would pack nothing for a loop that writes 500 tables and then flushes. |
+| Readers and workers | One function turns a path into an object and a range. A listing or a grant that has packed files needs a capability. |
+| The collector | It skips a packed file's delete at the last step, and not before. Leaving the file out earlier would also skip the wait for a settled link. |
+| Files that no merge takes | A rewrite copies them out after 15 minutes, so that quiet merges come first. |
+| Deleting rows | They are not *erased* while the shard has a pack from before the deletion ended. A neighbour's backup can so delay that. |
+| Restores and takeovers | The records stay those of the latest state, since a rewind only turns one kind of known file into another. |
+| A table's restore, salvage and repair | They copy each range to a plain object. |
+| Clones and exported backups | The paths are borrowed, and the parent's backup holds the packs. |
+| Moves and `tamp verify` | They look for each pack at its size, and verify checks each range's checksum. |
+| Exports and Iceberg | Refused until the table has no packed file. |
+
+Deleting every pack older than the oldest one in use would need no records. But one backup would then hold all later packs for a day, and one paused table for ever.
+
+## What the prototypes warn of
+
+- A job's ten inputs lay in ten different packs in every run. Reading by range took 13.8 requests a job, against 22.6.
+- Caching whole packs in every worker read 10 to 24 times the bytes, and was slower on MinIO. Read a whole pack only when several granted jobs need it.
+- Sixty separate writers without flushes put 1.2 files in a pack, and gained nothing.
+- Two runs never freed their last packs, probably because the counts lived only in a leader's memory.
