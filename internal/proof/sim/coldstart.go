@@ -13,7 +13,8 @@ import (
 const epochSlack = 5 * time.Second
 
 // inspectEpoch follows a replica's first entry in an epoch. A cold start excuses the orphans from before it, so it must
-// have had its cause: the machine of each seat has lost its power or its disk since the last.
+// have had its cause: the machine of each seat has lost its power or its disk since the last, or has only since
+// joined the shard.
 func (h *host) inspectEpoch(number uint64) {
 	g := h.group
 	if number <= g.epoch || h.status.Applied < g.adoptedThrough {
@@ -28,9 +29,17 @@ func (h *host) inspectEpoch(number uint64) {
 		return
 	}
 	h.reach("cold start")
-	for _, seat := range h.placement.Shards[g.id].Voters() {
+	lackedMarker := func(id uint64) bool {
+		n := h.world.node(id)
+		lastAt := n.forgotAt
+		if d := n.disks[g.id]; d != nil {
+			lastAt = max(lastAt, d.joinedLateAt)
+		}
 		// A loss just before the last epoch's entry was proposed may have come too late for it.
-		if !slices.ContainsFunc(seat.Claimants(), func(id uint64) bool { return h.world.node(id).forgotAt > max(0, since-epochSlack) }) {
+		return lastAt > max(0, since-epochSlack)
+	}
+	for _, seat := range h.placement.Shards[g.id].Voters() {
+		if !slices.ContainsFunc(seat.Claimants(), lackedMarker) {
 			h.fail("%v begins epoch %d, although node %d has kept its marker since %v", h, number, seat.Holder, since)
 		}
 	}

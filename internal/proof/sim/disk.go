@@ -29,6 +29,8 @@ type disk struct {
 	forgetful bool
 	// joined is true once any recovery has.
 	joined bool
+	// joinedLateAt is when the first was, if the shard already had a leader. Until then the replica had no marker to keep.
+	joinedLateAt time.Duration
 }
 
 // A snapshotFile is empty until it is finished. Its data differs between replicas, and the whole state that it gives does not.
@@ -117,6 +119,9 @@ func (h *host) Write(write *replica.Write) {
 		h.writing = nil
 		if h.disk.forgetful && stored.seated {
 			h.reach("recovery from a lost disk")
+		}
+		if !h.disk.joined && stored.seated && len(h.group.leaders) > 0 {
+			h.disk.joinedLateAt = h.now
 		}
 		h.disk.store(h.world, stored)
 		h.noteSync()

@@ -101,6 +101,10 @@ func (h *host) inspect() {
 	if before.Damaged && !now.Damaged {
 		h.reach("a damaged replica is mended")
 	}
+	// An outage may end with a restart. If only faults reviewed it, it would last until the next fault, and the last would never be recorded.
+	if recovering := tampv1.ReplicaState_REPLICA_STATE_RECOVERING; before.State == recovering && now.State != recovering {
+		h.reviewOutage()
+	}
 	h.inspectMove(before)
 	h.inspectClosure()
 	h.inspectRoom()
