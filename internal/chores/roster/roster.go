@@ -13,6 +13,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/chores/checks"
 	"github.com/quarrystone/tamp/internal/chores/collector"
+	"github.com/quarrystone/tamp/internal/chores/erasure"
 	"github.com/quarrystone/tamp/internal/chores/migration"
 	"github.com/quarrystone/tamp/internal/chores/rewrites"
 	"github.com/quarrystone/tamp/internal/chores/shipper"
@@ -32,6 +33,7 @@ type Shard interface {
 type Store interface {
 	collector.Store
 	backup.Store
+	erasure.Store
 	shipper.Store
 	takeover.Store
 }
@@ -42,6 +44,7 @@ func Chores[S Store](env chores.Env, cfg shipper.Config, genesis *tampv1.Genesis
 ) []chores.Chore {
 	openForBackups := func(config *tampv1.Store) (backup.Store, error) { return open(config) }
 	openForCollector := func(config *tampv1.Store) (collector.Store, error) { return open(config) }
+	erase := erasure.Chore(env, genesis, id, shard, func(config *tampv1.Store) (erasure.Store, error) { return open(config) })
 	operator := takeover.Operator{Env: env, Genesis: genesis, Cluster: shard, Open: func(config *tampv1.Store) (takeover.Store, error) { return open(config) }}
 	cfg.FilesAreThere = func(ctx context.Context) error { return operator.FilesAreThere(ctx, shard) }
 	cfg.StoreIsNotLeft = func(ctx context.Context) error { return operator.StoreIsNotLeft(ctx, shard) }
@@ -56,7 +59,7 @@ func Chores[S Store](env chores.Env, cfg shipper.Config, genesis *tampv1.Genesis
 	}
 	ship := shipper.New(env, cfg, genesis, id, shard, func(config *tampv1.Store) (shipper.Store, error) { return open(config) }, log)
 	migrate := migration.Chores(env, migration.Config{Watch: cfg.Watch, MayClaim: cfg.MayClaim}, genesis, id, shard, openForBackups, log)
-	return slices.Concat(ship.Chores(), migrate, []chores.Chore{operator.NoteLeftStore(shard, log), operator.OutdateNotes(shard), rewrites.Deletions(env, id, shard)}, collector.Chores(env, shard, ship, desk, openForCollector, log),
+	return slices.Concat(ship.Chores(), migrate, []chores.Chore{operator.NoteLeftStore(shard, log), operator.OutdateNotes(shard), rewrites.Deletions(env, id, shard), erase}, collector.Chores(env, shard, ship, desk, openForCollector, log),
 		backup.Chores(env, genesis, id, shard, ship, openForBackups, log))
 }
 

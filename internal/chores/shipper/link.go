@@ -46,7 +46,7 @@ func (s *Shipper) cut(ctx context.Context, v view, at site) error {
 		return err
 	}
 	d := &draft{name: t.mine.Next(), parent: t.head}
-	checkpoint := t.needsCheckpoint || s.checkpointIsDue(t)
+	checkpoint := t.needsCheckpoint || s.checkpointIsDue(t) || s.purgeWantsCheckpoint(v.purges)
 	// Freezing is brief if nearly all tables are prepared.
 	for prepared := false; !prepared; {
 		err := s.shard.Outbox(ctx, func(c *catalog.Catalog, o *outbox.Outbox) {
@@ -64,7 +64,7 @@ func (s *Shipper) cut(ctx context.Context, v view, at site) error {
 		return errTurnOver
 	}
 	s.cutAt = s.env.Now()
-	cut := &wire.Cut{Name: string(d.name), Parent: string(d.parent.Name), Head: string(t.head.Name), Checkpoint: checkpoint, Term: t.term}
+	cut := &wire.Cut{Name: string(d.name), Parent: string(d.parent.Name), Head: string(t.head.Name), Checkpoint: checkpoint, Term: t.term, Purged: v.purges.here}
 	after, err := s.logStep(ctx, v, &wire.ChainStep{Step: &wire.ChainStep_Cut{Cut: cut}})
 	if err == nil && (after.GetTenure() != t.tenure || after.LastNamed() != string(d.name)) {
 		err = errTurnOver

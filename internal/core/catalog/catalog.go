@@ -96,6 +96,7 @@ type Catalog struct {
 	blockedGarbage *btree.BTreeG[timed] // Taken out of dueGarbage until a pause or a pin ends.
 	holding        btree.Set[TableID]   // Tables with held garbage.
 	deleting       btree.Set[TableID]   // Tables with open deletions.
+	hadDeletions   btree.Set[TableID]   // Tables with deletions that have ended.
 	withUnneeded   btree.Set[TableID]   // Tables with unneeded objects.
 	keeping        btree.Set[TableID]   // Tables that keep files for backups.
 	retaining      btree.Set[TableID]   // Tables with a retention.

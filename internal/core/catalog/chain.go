@@ -86,6 +86,7 @@ func (c *Catalog) chainStep(step *wire.ChainStep) *wire.Outcome {
 // linkNamed ends the entry that names a link.
 func (c *Catalog) linkNamed(cut *wire.Cut) {
 	c.tagsAtCut(cut)
+	c.purgesAtCut(cut)
 	c.ingestsAtCut()
 	c.noteIncarnations(c.Incarnation())
 }

@@ -80,7 +80,7 @@ func (c *Catalog) pauseDeletions(t *Table, paused bool) {
 func copyOfDeletion(d *wire.SavedDeletion) *wire.SavedDeletion {
 	return &wire.SavedDeletion{
 		Shown: clone(d.Shown), Filter: d.Filter, Left: d.Left, Version: d.Version, LastJob: d.LastJob,
-		LastHold: d.LastHold, LastMark: d.LastMark, LastGarbage: d.LastGarbage, Sweeps: d.Sweeps, Ordered: d.Ordered,
+		LastHold: d.LastHold, LastMark: d.LastMark, LastGarbage: d.LastGarbage, Sweeps: d.Sweeps, Ordered: d.Ordered, Erasure: d.Erasure,
 	}
 }
 
@@ -89,6 +89,9 @@ func (c *Catalog) indexDeletions(t *Table) {
 		c.deleting.Insert(t.table)
 	} else {
 		c.deleting.Delete(t.table)
+	}
+	if len(t.deletions.GetEnded()) > 0 {
+		c.hadDeletions.Insert(t.table)
 	}
 }
 

@@ -161,6 +161,7 @@ func (c *Catalog) removeTable(t *Table) {
 	c.tables.Delete(t.table)
 	c.tablesInOrder.Delete(t.table)
 	c.images.Delete(t.table)
+	c.hadDeletions.Delete(t.table)
 	c.shelves.set(t.table, "", false)
 }
 

@@ -7,30 +7,128 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// Once a deletion is done, its rows are only in files that have left the table: garbage, and those that backups keep.
+// This file is the one place that decides whether a deletion which is done is also erased. It is erased only if no holder
+// in the list below holds its rows. The last of them is a search of the store, so nothing is called erased unchecked.
+
+// A holder is something that may still have a deletion's rows in the store. The zero holder is none.
+type holder struct {
+	// what can follow the words "kept by".
+	what string
+	// untilMs is about when it lets go, in Unix ms. It is 0 if that takes an operator, or is not known.
+	untilMs int64
+}
+
+func (h holder) holds() bool { return h.what != "" }
+
+// holdersOfRows are asked in order, and a deletion names the first that holds. Those that waiting does not end come first.
+var holdersOfRows = []func(c *Catalog, t *Table, d *wire.SavedDeletion, nowMs int64) holder{
+	(*Catalog).heldByCategories,
+	(*Catalog).heldByBucket,
+	(*Catalog).heldByFiles,
+	(*Catalog).heldByChain,
+	(*Catalog).heldInStore,
+}
 
 // Deletions describes a table's, at a time in Unix ms. With 0, the times of their erasure count from now.
 func (c *Catalog) Deletions(t *Table, nowMs int64) (all []*tampv1.Deletion) {
-	// Below level 4 a deletion notes nothing of its table's types.
-	isOrdered := len(t.deletions.GetEnded()) > 0 && hasOrderedCategories(t.spec)
 	for _, d := range t.allDeletions() {
 		shown := t.show(d)
 		if shown.State == tampv1.DeletionState_DELETION_STATE_DONE {
-			if shown.KeptBy, shown.ErasedUnixMs = c.keeperUntil(t, d, nowMs); d.Ordered || isOrdered {
-				shown.KeptBy, shown.ErasedUnixMs = keptAsCategories(shown.KeptBy), 0
-			} else if shown.KeptBy == "" {
+			if h := c.holderOf(t, d, nowMs); h.holds() {
+				shown.KeptBy, shown.ErasedUnixMs = h.what, h.untilMs
+			} else {
 				shown.State = tampv1.DeletionState_DELETION_STATE_ERASED
 			}
 		}
 		all = append(all, shown)
 	}
-	// A backup gives the rows of whichever table had the name then.
-	for _, id := range c.droppedIDs[t.spec.GetName()] {
-		if len(all) > 0 && follows(c.lineOf(t), id) {
-			AlsoKeptBy(all, c.Remains(id, nowMs))
+	if len(all) > 0 {
+		for _, remains := range c.remainsOfNamesakes(t, nowMs) {
+			AlsoKeptBy(all, remains)
 		}
 	}
 	return all
+}
+
+func (c *Catalog) holderOf(t *Table, d *wire.SavedDeletion, nowMs int64) holder {
+	for _, ask := range holdersOfRows {
+		if h := ask(c, t, d, nowMs); h.holds() {
+			return h
+		}
+	}
+	return holder{}
+}
+
+// remainsOfNamesakes describes the dropped tables that had a table's name before it. A backup gives the rows of whichever had it then.
+func (c *Catalog) remainsOfNamesakes(t *Table, nowMs int64) (all []*tampv1.TableCopy) {
+	for _, id := range c.droppedIDs[t.spec.GetName()] {
+		if follows(c.lineOf(t), id) {
+			all = append(all, c.Remains(id, nowMs))
+		}
+	}
+	return all
+}
+
+// hadOrderedCategories also looks at the table as it is, since below level 4 a deletion notes nothing of its types.
+func hadOrderedCategories(t *Table, d *wire.SavedDeletion) bool {
+	return d.Ordered || hasOrderedCategories(t.spec)
+}
+
+func (c *Catalog) heldByCategories(t *Table, d *wire.SavedDeletion, nowMs int64) holder {
+	if !hadOrderedCategories(t, d) {
+		return holder{}
+	}
+	return holder{what: keptAsCategories(c.heldByFiles(t, d, nowMs).what)}
+}
+
+// heldByBucket spares a deletion that a search has cleared. Versioning that was turned on after that has kept none of its rows.
+func (c *Catalog) heldByBucket(_ *Table, d *wire.SavedDeletion, _ int64) holder {
+	if c.isSearchedClean(d) {
+		return holder{}
+	}
+	return holder{what: c.Purges().GetBucketKeeps()}
+}
+
+// heldByFiles covers the data files that the catalog knows of: garbage, those that backups keep, imported ones, and lost uploads.
+func (c *Catalog) heldByFiles(t *Table, d *wire.SavedDeletion, nowMs int64) holder {
+	what, untilMs := c.keeperUntil(t, d, nowMs)
+	return holder{what, untilMs}
+}
+
+// heldByChain covers the links and checkpoints that have the request, and the keys and bounds of the replaced files.
+func (c *Catalog) heldByChain(_ *Table, d *wire.SavedDeletion, nowMs int64) holder {
+	const history = "the catalog's history, which has the request and the old files' first and last keys"
+	if !c.HasStore() || c.isSearchedClean(d) {
+		return holder{}
+	}
+	if c.Level() < wire.Level5 {
+		return holder{what: history + `, until "tamp upgrade finish"`}
+	}
+	cleanFrom := ""
+	if d.Erasure != nil {
+		cleanFrom = CleanFrom(c.Purges(), d.Erasure.Purges[0].Number)
+	}
+	isEarlier := func(h *wire.BackupHold) bool {
+		return cleanFrom == "" || h.At.GetLink() != "" && h.At.GetLink() < cleanFrom
+	}
+	switch {
+	case slices.ContainsFunc(c.backups.Holds, isEarlier):
+		return holder{what: history + `, until the backups that need it have expired: see "tamp backup list"`}
+	case cleanFrom == "" || c.chain.GetFloor() < cleanFrom:
+		return holder{history, nowMs + int64(c.deleteDelayMs())}
+	}
+	return holder{}
+}
+
+// heldInStore gives the result of the last search of the store, if the store is still as it was then.
+func (c *Catalog) heldInStore(_ *Table, d *wire.SavedDeletion, _ int64) holder {
+	switch {
+	case !c.HasStore():
+		return holder{}
+	case d.Erasure.GetSearchedIn() != c.StoreMark():
+		return holder{what: "perhaps objects that the catalog does not list, until the store has been searched"}
+	}
+	return holder{what: d.Erasure.GetFound()}
 }
 
 // keeperUntil is keeperOf with a time in Unix ms, or 0.
@@ -128,6 +226,7 @@ func (c *Catalog) reviveKeepers(t *Table, hadEnded []*wire.SavedDeletion, moved 
 			d.LastGarbage, d.LastMark, d.LastHold = hadEnded[j].LastGarbage, 0, hadEnded[j].LastHold
 		} else {
 			c.noteKeepers(t, d)
+			d.Erasure = nil
 		}
 	}
 }

@@ -67,6 +67,7 @@ func (c *backedUp) checkErasureFollowsTheCountOfUploads(t *testing.T) {
 		c.do(&wire.Command{Op: &wire.Command_Earlier{Earlier: &wire.EarlierStep{
 			Kind: wire.EarlierStep_KIND_COUNTED, FirstCounter: c.firstCounter(), Uploads: &tampv1.EarlierUploads{Objects: objects},
 		}}})
+		c.purgeAndSearch()
 		if d := c.lastDeletion(); (d.State == tampv1.DeletionState_DELETION_STATE_ERASED) != (objects == 0) {
 			t.Errorf("with %d uploads of earlier epochs it is %v", objects, d)
 		}

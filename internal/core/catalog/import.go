@@ -41,6 +41,8 @@ type imports struct {
 	changedElsewhere bool
 	// An export that let an importer delete its files has ended.
 	wasHandedOver bool
+	// A folder that has every imported path, or its original. Empty means the whole bucket.
+	importedUnder string
 	// Garbage records that were collected, cut down to their imported objects.
 	unneeded garbage.Log
 }
@@ -290,6 +292,7 @@ func (c *Catalog) importRuns(req *tampv1.ImportRequest) *wire.Outcome {
 	if t.importedRuns == 0 && c.Level() >= wire.Level4 && c.mayHaveBorrowed(t) {
 		t.borrowingKnown = true
 	}
+	c.noteImportedFolder(t, fresh)
 	t.importedRuns += uint64(len(fresh))
 	t.changedElsewhere = t.changedElsewhere || c.Level() >= wire.Level4 && slices.ContainsFunc(fresh, madeByTamp)
 	nowLent := req.GetBorrowed() && t.importedRuns > 0 && c.Level() >= wire.Level4

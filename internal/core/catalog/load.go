@@ -200,6 +200,7 @@ func (t *tableState) load(h *wire.TableHeader, of common) {
 	t.writesSum, t.deletions, t.deletedRows = h.GetWritesSum(), h.GetDeletions(), h.GetDeletedRows()
 	t.lowestWindow, t.ingestedBytes, t.mergedBytes = h.GetLowestWindow(), h.GetIngestedBytes(), h.GetMergedBytes()
 	t.importedRuns, t.importing, t.importName, t.borrowed = h.GetImportedRuns(), h.GetImporting(), h.GetImportName(), h.GetBorrowed()
+	t.importedUnder = h.GetImportedUnder()
 	t.borrowingKnown, t.changedElsewhere, t.wasHandedOver = h.GetBorrowingKnown(), h.GetChangedElsewhere(), h.GetWasHandedOver()
 	t.importBegan, t.unretainedWindowSeconds = Position(h.GetImportBegan()), h.GetWindowSeconds()
 }

@@ -54,6 +54,7 @@ func (c *Catalog) followMove() {
 
 func (c *Catalog) arrive() {
 	c.countUploadsAgain()
+	c.noteMoveForErasure()
 	if c.Level() >= wire.Level4 {
 		lastMove.set(c, &wire.LeftStore{Link: c.chain.LastNamed()})
 	}

@@ -156,11 +156,13 @@ func TestADeletionIsNotErasedWhileFilesThatARewindBroughtBackRemain(t *testing.T
 	condemnAll(c.Catalog)
 	c.collectAll(false)
 	c.rewindTo(t, after)
+	c.purgeAndSearch()
 	if d := c.Deletions(c.Table("t"), 0)[0]; d.State != tampv1.DeletionState_DELETION_STATE_DONE {
 		t.Errorf("beside %q, the deletion is %v", slices.Collect(c.Table("t").Known), d)
 	}
 	condemnAll(c.Catalog)
 	c.collectAll(false)
+	c.purgeAndSearch()
 	if d := c.Deletions(c.Table("t"), 0)[0]; d.State != tampv1.DeletionState_DELETION_STATE_ERASED {
 		t.Errorf("with no file left, the deletion is %v", d)
 	}

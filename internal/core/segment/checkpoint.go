@@ -12,12 +12,14 @@ import (
 // A checkpoint starts with its manifest. Numbers are little-endian. Whatever holds the checkpoint checksums it.
 //
 //	manifest: magic, count uint32, and that many of
-//	segment:  ID uint64, sum uint64, hashes of live items uint64, bytes uint32, live bytes uint32, lane uint8, pinned uint8
+//	segment:  ID uint64, sum uint64, hashes of live items uint64, bytes uint32, live bytes uint32, lane uint8, flags uint8
 //
 // A whole snapshot starts with its version, so a release that knows no manifest takes one for a newer format.
 const (
 	magic       = "\x7fSEG1"
 	memberBytes = 34
+	// No segment is stale below level 5, so an earlier release never meets that flag.
+	flagPinned, flagStale = 1, 2
 )
 
 // A Checkpoint is a frozen state. Whoever stores or sends what it writes must do so for its segments first.
@@ -49,7 +51,10 @@ func (w *Writer) Checkpoint(root io.WriterTo) *Checkpoint {
 		manifest = order.AppendUint64(order.AppendUint64(order.AppendUint64(manifest, uint64(s.ID)), s.Sum), c.hashes)
 		manifest = append(order.AppendUint32(order.AppendUint32(manifest, s.Bytes), c.bytes), byte(c.lane), 0)
 		if c.pinned {
-			manifest[len(manifest)-1] = 1
+			manifest[len(manifest)-1] |= flagPinned
+		}
+		if c.staleSince != 0 {
+			manifest[len(manifest)-1] |= flagStale
 		}
 	}
 	return &Checkpoint{Set: set, manifest: manifest, root: root}
@@ -114,8 +119,8 @@ func Open(from *bufio.Reader, store Store) (*Writer, error) {
 			return nil, fmt.Errorf("read the manifest: %w", unexpected(err))
 		}
 		info := Info{ID: ID(order.Uint64(b[:])), Sum: order.Uint64(b[8:]), Bytes: order.Uint32(b[24:])}
-		c := &count{Lane(b[32]), b[33] == 1, usage{hashes: order.Uint64(b[16:]), bytes: order.Uint32(b[28:])}}
-		if info.ID <= last || c.lane >= lanes || c.bytes > info.Bytes || b[33] > 1 {
+		c := &count{Lane(b[32]), b[33]&flagPinned != 0, uint64(b[33] & flagStale / flagStale), usage{hashes: order.Uint64(b[16:]), bytes: order.Uint32(b[28:])}}
+		if info.ID <= last || c.lane >= lanes || c.bytes > info.Bytes || b[33] > flagPinned|flagStale {
 			return nil, fmt.Errorf("the manifest's segment %v is out of order or impossible", info.ID)
 		}
 		file, err := store.Open(info)

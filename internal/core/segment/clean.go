@@ -16,9 +16,12 @@ type laneUse struct {
 	emptiest, least ID
 }
 
-// Victim returns a segment whose live items should be put again, or 0. That is the emptiest of a lane that wastes
-// too much, or else the least of the small ones that the checkpoints of a quiet shard leave.
+// Victim returns a segment whose live items should be put again, or 0. That is a stale one, or the emptiest of a lane that
+// wastes too much, or else the least of the small ones that the checkpoints of a quiet shard leave.
 func (w *Writer) Victim(tightDisk bool) (ID, Lane) {
+	if id := w.staleVictim(); id != 0 {
+		return id, w.counts[id].lane
+	}
 	allowance := uint64(livePerDeadByte)
 	if tightDisk {
 		allowance *= 4

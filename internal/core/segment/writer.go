@@ -31,6 +31,8 @@ type Writer struct {
 type count struct {
 	lane   Lane
 	pinned bool
+	// staleSince is the number of the first purge that found the segment there, or 0.
+	staleSince uint64
 	usage
 }
 

@@ -1,0 +1,251 @@
+// Package erasure takes a deletion of rows from "done" to "erased".
+//
+// The rule is that a deletion is called erased only after the store was searched, and nothing was found that may have
+// its rows. The catalog's erased.go makes that judgement. This package does the steps that need a leader or the store.
+//
+// Take a deletion of the key "alice", which was the first key of a file:
+//
+//  1. The collector deletes the replaced file, once no reader or backup needs it. The chain still has "alice", in the
+//     link that committed the file and in the one that has the request.
+//  2. This chore logs a purge. The catalog forgets the deletion's description, and every replica rewrites its segments,
+//     which may have the file's freed record.
+//  3. The shipper writes a checkpoint from the rewritten segments. After the delete delay it trims the earlier links,
+//     unless a backup needs them.
+//  4. This chore searches the store (search.go), and logs what it found. The result counts until the store may have got
+//     objects back, as after a move or a rollback. The search is then repeated.
+//
+// To add a kind of holder that the catalog knows of, add it to the list in erased.go. To add one that only the store
+// can show, add it to the list in search.go.
+package erasure
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/chores/chain"
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	// The chore reads its own replica this often, and rests longer if there are many tables to read.
+	rest, restPerTable = 500 * time.Millisecond, 2 * time.Millisecond
+	// It reads so many tables in one visit to the shard's loop, and purges so many in one entry.
+	tablesPerVisit, tablesPerPurge = 16, 256
+	// A request to the store or to another shard is repeated after this part of the time that it has been repeated for.
+	waitPerRepeat, shortestRepeat, longestRepeat = 8, time.Second, 10 * time.Minute
+	// A purge rewrites the shard's whole catalog. Purges are spaced so that this averages no more than so many bytes a second.
+	purgedBytesPerSecond = 256 << 10
+	// They are also a delete delay apart, up to this, since no link is trimmed sooner anyway.
+	longestPurgeGap = time.Hour
+)
+
+// A Shard is a replica that can log commands in any shard.
+type Shard interface {
+	chores.Shard
+	chores.Logger
+}
+
+// Store is what a search needs of an object store. The methods are those of s3store.Store.
+type Store interface {
+	chain.Store
+	KeepsDeleted(ctx context.Context) (string, error)
+}
+
+// Chore returns the chore of one replica. It calls open for every use of the store.
+func Chore(env chores.Env, genesis *tampv1.Genesis, id uint32, shard Shard, open func(*tampv1.Store) (Store, error)) chores.Chore {
+	e := &eraser{env: env, genesis: genesis, id: id, shard: shard, open: open}
+	return chores.Chore{Name: "erasing deleted rows", Step: e.step, Idle: rest, Pause: func() { e.repeats = nil }}
+}
+
+type eraser struct {
+	env     chores.Env
+	genesis *tampv1.Genesis
+	id      uint32
+	shard   Shard
+	open    func(*tampv1.Store) (Store, error)
+
+	purgedAt time.Time
+	// repeats paces the requests that were made while the store had the mark repeatsIn.
+	repeats   map[request]repeat
+	repeatsIn uint64
+}
+
+// A request is the question to the bucket if it is zero. Otherwise it is for a table: to ask about its sources, or to search for its rows.
+type request struct {
+	table    catalog.TableID
+	searches bool
+	// The latest deletion that it is for, so that a new one does not inherit a long rest.
+	deletion uint64
+}
+
+type repeat struct{ first, last time.Time }
+
+// isDue notes that a request is being made, unless it is too soon to repeat it.
+func (e *eraser) isDue(r request) bool {
+	now := e.env.Now()
+	past, repeated := e.repeats[r]
+	if !repeated {
+		past.first = now
+	} else if now.Sub(past.last).Abs() < min(max(past.last.Sub(past.first)/waitPerRepeat, shortestRepeat), longestRepeat) {
+		return false
+	}
+	e.repeats[r] = repeat{past.first, now}
+	return true
+}
+
+// A view is what a step takes from its replica.
+type view struct {
+	mark        uint64
+	store       *tampv1.Store
+	root        string
+	bucketKeeps string
+	purgeGap    time.Duration
+	// work has the tables with a deletion that is done and not erased.
+	work   []catalog.ErasureWork
+	tables int
+}
+
+func (e *eraser) view(ctx context.Context) (v view, err error) {
+	for after, more := catalog.TableID(0), true; more && err == nil; {
+		more = false
+		err = e.shard.Inspect(ctx, func(c *catalog.Catalog) {
+			if c.Level() < wire.Level5 || !c.HasStore() || !c.Chain().MayDelete() || c.RefuseWrite() != nil || after != 0 && v.mark != c.StoreMark() {
+				v.work = nil
+				return
+			}
+			v.mark, v.store, v.root, v.bucketKeeps = c.StoreMark(), c.ChainStore(), c.Settings().GetRoot(), c.Purges().GetBucketKeeps()
+			for t := range c.TablesWithEndedDeletions(after) {
+				if work := c.ErasureWork(t); work.Waits {
+					v.work = append(v.work, work)
+				}
+				after, v.tables = t.ID(), v.tables+1
+				if more = v.tables%tablesPerVisit == 0; more {
+					return
+				}
+			}
+			if len(v.work) > 0 {
+				v.purgeGap = purgeGap(c)
+			}
+		})
+	}
+	return v, err
+}
+
+func purgeGap(c *catalog.Catalog) time.Duration {
+	var live uint64
+	if c.Pager().HasDisk() {
+		_, live = c.Pager().Writer().Bytes()
+	}
+	return max(min(c.DeleteDelay(), longestPurgeGap), time.Duration(live/purgedBytesPerSecond)*time.Second)
+}
+
+func (e *eraser) step(ctx context.Context) (time.Duration, error) {
+	v, err := e.view(ctx)
+	pause := max(rest, time.Duration(v.tables)*restPerTable)
+	if err != nil || len(v.work) == 0 {
+		e.repeats = nil
+		return pause, err
+	}
+	if e.repeats == nil || e.repeatsIn != v.mark {
+		e.repeats, e.repeatsIn = map[request]repeat{}, v.mark
+	}
+	store, err := e.open(v.store)
+	if err != nil {
+		return 0, err
+	}
+	// One table's trouble holds up no other.
+	failure := e.purge(ctx, v)
+	if e.isDue(request{}) {
+		if err := e.askBucket(ctx, &v, store); err != nil {
+			return 0, err
+		}
+	}
+	for _, work := range v.work {
+		if n := len(work.ToSearch); n > 0 && v.bucketKeeps == "" && e.isDue(request{work.Table, true, work.ToSearch[n-1].Shown.Request}) {
+			if err := e.search(ctx, v, store, work); err != nil {
+				failure = err
+			}
+		}
+	}
+	return pause, failure
+}
+
+// askBucket lets a deletion name the bucket's versioning from the start, and not only once all else has gone.
+func (e *eraser) askBucket(ctx context.Context, v *view, store Store) error {
+	keeps, err := store.KeepsDeleted(ctx)
+	if err != nil || keeps == v.bucketKeeps {
+		return err
+	}
+	v.bucketKeeps = keeps
+	_, err = e.log(ctx, e.id, &wire.ErasureStep{StoreMark: v.mark, Step: &wire.ErasureStep_BucketKeeps{BucketKeeps: keeps}})
+	return err
+}
+
+func (e *eraser) log(ctx context.Context, shard uint32, step *wire.ErasureStep) (*wire.ErasureOutcome, error) {
+	outcome, err := e.shard.Log(ctx, shard, &wire.Command{Level: wire.Level5, Op: &wire.Command_Erasure{Erasure: step}})
+	return outcome.GetErasure(), err
+}
+
+// purge begins one for the deletions whose files have gone.
+func (e *eraser) purge(ctx context.Context, v view) (failure error) {
+	if e.env.Now().Sub(e.purgedAt).Abs() < v.purgeGap {
+		return nil
+	}
+	var tables []*wire.PurgedTable
+	begun := map[uint32]*wire.ShardPurge{}
+	for _, work := range v.work {
+		n := len(work.ToPurge)
+		if n == 0 || len(tables) == tablesPerPurge || work.Source != 0 && !e.isDue(request{work.Table, false, work.ToPurge[n-1]}) {
+			continue
+		}
+		elsewhere, ready, err := e.purgeSources(ctx, work, begun)
+		if err != nil {
+			failure = err
+		} else if ready {
+			tables = append(tables, &wire.PurgedTable{Table: uint64(work.Table), Requests: work.ToPurge, Elsewhere: elsewhere})
+		}
+	}
+	if len(tables) == 0 {
+		return failure
+	}
+	if _, err := e.log(ctx, e.id, &wire.ErasureStep{StoreMark: v.mark, Step: &wire.ErasureStep_Purge{Purge: &wire.Purge{Tables: tables}}}); err != nil {
+		return err
+	}
+	e.purgedAt = e.env.Now()
+	return failure
+}
+
+// purgeSources is for a table that was restored from others, which were then dropped. It is not ready while any of those
+// has files, since a restore of that one must still be able to name this table's deletions. Their shards' chains have
+// the same keys, so it has those begin a purge too.
+func (e *eraser) purgeSources(ctx context.Context, work catalog.ErasureWork, begun map[uint32]*wire.ShardPurge) (elsewhere []*wire.ShardPurge, ready bool, _ error) {
+	var shards []uint32
+	// Ids can recur after a loss of history, and so form a circle.
+	for source, seen := work.Source, []catalog.TableID{0, work.Table}; !slices.Contains(seen, source); {
+		shard := rules.ShardOfTableID(source) % e.genesis.GetShards()
+		answer, err := e.log(ctx, shard, &wire.ErasureStep{Step: &wire.ErasureStep_Ask{Ask: uint64(source)}})
+		if err != nil || answer.GetRemains().GetKeptBy() != "" {
+			return nil, false, err
+		}
+		if answer.GetRemains().GetDropped() && shard != e.id && !slices.Contains(shards, shard) {
+			shards = append(shards, shard)
+		}
+		source, seen = catalog.TableID(answer.GetRemains().GetSource()), append(seen, source)
+	}
+	for _, shard := range shards {
+		if begun[shard] == nil {
+			answer, err := e.log(ctx, shard, &wire.ErasureStep{Step: &wire.ErasureStep_Purge{Purge: &wire.Purge{}}})
+			if err != nil {
+				return nil, false, err
+			}
+			begun[shard] = &wire.ShardPurge{Shard: shard, Number: answer.GetPurges().GetBegun()}
+		}
+		elsewhere = append(elsewhere, begun[shard])
+	}
+	return elsewhere, true, nil
+}

@@ -1,0 +1,142 @@
+package catalog
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/quarrystone/tamp/internal/core/fileset"
+	"github.com/quarrystone/tamp/internal/core/garbage"
+	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// This file has what the leader's chore of erasure reads. It changes nothing.
+
+// TablesWithEndedDeletions yields those with higher ids, by rising id. They are only for reading, at once.
+func (c *Catalog) TablesWithEndedDeletions(after TableID) func(yield func(*Table) bool) {
+	return c.tablesOf(&c.hadDeletions, after)
+}
+
+// ErasureWork is what the leader can do now for a table's deletions that are done.
+type ErasureWork struct {
+	Table TableID
+	// Source is the table that this one was restored from, or 0.
+	Source TableID
+	// Waits is set if any deletion is not yet erased.
+	Waits bool
+	// ToPurge has the requests of the deletions whose files have gone.
+	ToPurge []uint64
+	// ToSearch has the deletions that only a search of the store can call erased.
+	ToSearch []*wire.SavedDeletion
+}
+
+// ErasureWork looks at one table.
+func (c *Catalog) ErasureWork(t *Table) ErasureWork {
+	work := ErasureWork{Table: t.table, Source: c.sourceOf(t.table)}
+	for _, d := range t.deletions.GetEnded() {
+		if d.Shown.State != tampv1.DeletionState_DELETION_STATE_DONE || c.isSearchedClean(d) {
+			continue
+		}
+		work.Waits = true
+		switch {
+		case c.heldByFiles(t, d, 0).holds() || hadOrderedCategories(t, d):
+		case d.Erasure == nil:
+			work.ToPurge = append(work.ToPurge, d.Shown.Request)
+		case !c.heldByChain(t, d, 0).holds():
+			work.ToSearch = append(work.ToSearch, d)
+		}
+	}
+	if len(work.ToPurge) > 0 && slices.ContainsFunc(c.remainsOfNamesakes(t, 0), func(r *tampv1.TableCopy) bool { return r.KeptBy != "" }) {
+		work.ToPurge = nil
+	}
+	return work
+}
+
+func (c *Catalog) isSearchedClean(d *wire.SavedDeletion) bool {
+	return d.Erasure.GetSearchedIn() == c.StoreMark() && d.Erasure.GetFound() == ""
+}
+
+// noteImportedFolder keeps the folder that has all of a table's imported paths, or their originals. A search of the store looks there.
+func (c *Catalog) noteImportedFolder(t *Table, runs []*tampv1.Run) {
+	if c.Level() < wire.Level5 {
+		return
+	}
+	copies, isFirst := rules.ImportCopies(c.Settings().GetRoot(), t.table), t.importedRuns == 0
+	for _, run := range runs {
+		for _, f := range run.GetFiles() {
+			path := strings.TrimPrefix(f.GetPath(), copies)
+			if isFirst {
+				t.importedUnder, isFirst = path, false
+			}
+			t.importedUnder = rules.CommonFolder(t.importedUnder, path)
+		}
+	}
+	t.importedUnder = strings.Clone(t.importedUnder)
+}
+
+// An Inventory tells which objects of the store one table accounts for, at one version. Any one goroutine may use it, and it reads from the disk.
+type Inventory struct {
+	// Uploads is the folder of the table's uploads in this incarnation. Those of earlier ones are counted: see earlier.go.
+	Uploads string
+	// Imports has the folders in which the table's imported files were. "" is the whole bucket.
+	Imports []string
+
+	image  *Image
+	open   openTokens
+	ledger ledger
+	known  *fileset.Set
+}
+
+// Inventory returns nil if there is no such table.
+func (c *Catalog) Inventory(id TableID) *Inventory {
+	t := c.table(id)
+	if t == nil {
+		return nil
+	}
+	inventory := &Inventory{Uploads: c.TableFolder(id), image: t.Image(), open: c.openTokens()}
+	if t.importedRuns == 0 {
+		return inventory
+	}
+	inventory.ledger, inventory.Imports = c.ledger.frozen(), []string{rules.ImportCopies(t.root, id)}
+	// An import below level 5 noted no folder. The whole bucket is worth listing only if objects may have come back.
+	if t.importedUnder != "" || c.storeMayHaveMoved() || len(c.chain.GetRollbacks()) > 0 {
+		inventory.Imports = append(inventory.Imports, t.importedUnder)
+	}
+	return inventory
+}
+
+func (in *Inventory) knows(path string) bool {
+	if in.known == nil {
+		in.known = &fileset.Set{}
+		for path := range in.image.Known {
+			in.known.Add(path, 0)
+		}
+		for _, body := range in.image.unneeded.Packed {
+			for _, path := range garbage.Parse(body).Files {
+				in.known.Add(path, 0)
+			}
+		}
+	}
+	return in.known.Has(path, 0)
+}
+
+// IsStrayUpload reports whether an object was uploaded under a token up to some counter, and the table neither uses it nor has it as garbage.
+func (in *Inventory) IsStrayUpload(path string, lastCounter uint64) bool {
+	n, ok := rules.ParsePath(in.image.root, path)
+	return ok && n.Counter <= lastCounter && !in.open.has(n.Counter) && !in.knows(path)
+}
+
+// WasReleased reports whether the table imported a path, and has since had it deleted.
+func (in *Inventory) WasReleased(path string) bool {
+	if in.knows(path) {
+		return false
+	}
+	e, imported := in.ledger.get(path)
+	return imported && e.table == in.image.table
+}
+
+// IsOriginalOfReleased reports whether the table imported a copy of an object, and has since had that copy deleted.
+func (in *Inventory) IsOriginalOfReleased(path string) bool {
+	return in.WasReleased(rules.ImportCopies(in.image.root, in.image.table) + path)
+}

@@ -1,0 +1,188 @@
+package catalog
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A deletion's files are not the only place that has its values. The chain has the request, and each file's first key,
+// last key and bounds. A purge takes them out: see package erasure for the whole of it. This file has the logged steps.
+
+// ForgottenDescription replaces a deletion's description, which names the deleted values.
+const ForgottenDescription = "(no longer recorded)"
+
+// Past this, the oldest is dropped, which only makes its deletions wait for the next.
+const maxCleanCheckpoints = 512
+
+var purges = registerRecord("purges", func(_ *Catalog, p *wire.Purges) error {
+	last := &wire.CleanCheckpoint{}
+	for _, clean := range p.Checkpoints {
+		if clean.Purge <= last.Purge || clean.Purge > p.Begun || clean.Link <= last.Link {
+			return errors.New("the clean checkpoints are out of order")
+		}
+		last = clean
+	}
+	return nil
+})
+
+func init() {
+	register[*wire.Command_Erasure]((*wire.Command).GetErasure, command[*wire.ErasureStep]{
+		gate: (*Catalog).RefuseWrite, check: unchecked[*wire.ErasureStep], apply: (*Catalog).erasureStep,
+		level: func(*wire.ErasureStep) uint32 { return wire.Level5 },
+	})
+}
+
+// Purges returns the shard's record, which may be nil. It never changes.
+func (c *Catalog) Purges() *wire.Purges { return purges.get(c) }
+
+func (c *Catalog) changePurges() *wire.Purges {
+	had := c.Purges()
+	next := &wire.Purges{Begun: had.GetBegun(), Checkpoints: had.GetCheckpoints(), Outdated: had.GetOutdated(), BucketKeeps: had.GetBucketKeeps()}
+	purges.set(c, next)
+	return next
+}
+
+// StoreMark changes whenever the store may have got back objects that were deleted from it: at a move, a cold start, a
+// recovery, and a rollback that any shard has noticed. A search of the store counts only for as long as this stays the same.
+func (c *Catalog) StoreMark() uint64 {
+	mark := mix(c.Purges().GetOutdated(), c.chain.GetEpoch().GetNumber(), c.firstCounter(), uint64(c.Incarnation()))
+	for _, rollback := range c.chain.GetRollbacks() {
+		mark = mix(mark, rollback.GetMark())
+	}
+	return mark | 1
+}
+
+// noteMoveForErasure follows the shard's arrival in another store. Before any purge, no search can be outdated.
+func (c *Catalog) noteMoveForErasure() {
+	if c.Purges() != nil {
+		next := c.changePurges()
+		next.Outdated, next.BucketKeeps = next.Outdated+1, ""
+	}
+}
+
+func (c *Catalog) erasureStep(step *wire.ErasureStep) *wire.Outcome {
+	if refusal := c.RefuseWrite(); refusal != nil {
+		return refusal
+	}
+	outcome := &wire.ErasureOutcome{}
+	isCurrent := step.StoreMark == c.StoreMark()
+	switch op := step.Step.(type) {
+	case *wire.ErasureStep_Ask:
+		outcome.Remains = c.Remains(TableID(op.Ask), 0)
+	case *wire.ErasureStep_Purge:
+		if isCurrent || len(op.Purge.GetTables()) == 0 {
+			c.beginPurge(op.Purge.GetTables())
+		}
+	case *wire.ErasureStep_Searched:
+		if isCurrent {
+			c.noteSearch(op.Searched)
+		}
+	case *wire.ErasureStep_BucketKeeps:
+		if isCurrent {
+			c.changePurges().BucketKeeps = op.BucketKeeps
+		}
+	}
+	outcome.Purges = c.Purges()
+	return &wire.Outcome{Erasure: outcome}
+}
+
+func (c *Catalog) beginPurge(tables []*wire.PurgedTable) {
+	next := c.changePurges()
+	next.Begun++
+	for _, purged := range tables {
+		if t := c.table(TableID(purged.Table)); t != nil {
+			c.forgetDescriptions(t, purged.Requests, &wire.Erasure{
+				Purges: append([]*wire.ShardPurge{{Shard: c.shard, Number: next.Begun}}, purged.Elsewhere...), LastCounter: c.lastCounter,
+			})
+		}
+	}
+	if c.pager.HasDisk() {
+		c.pager.Writer().MarkStale(next.Begun)
+	}
+}
+
+// forgetDescriptions also forgets those of earlier tries at the same deletions, which were cancelled or undone by a restore.
+func (c *Catalog) forgetDescriptions(t *Table, requests []uint64, erasure *wire.Erasure) {
+	deletions, forgotten := c.changeDeletions(t), map[string]bool{}
+	for i, d := range deletions.Ended {
+		if slices.Contains(requests, d.Shown.Request) && d.Erasure == nil && d.Shown.State == tampv1.DeletionState_DELETION_STATE_DONE {
+			forgotten[d.Shown.Description], d = true, copyOfDeletion(d)
+			deletions.Ended[i], d.Erasure, d.Shown.Description = d, erasure, ForgottenDescription
+		}
+	}
+	for i, d := range deletions.Ended {
+		if d.Shown.State == tampv1.DeletionState_DELETION_STATE_CANCELLED && forgotten[d.Shown.Description] {
+			deletions.Ended[i] = copyOfDeletion(d)
+			deletions.Ended[i].Shown.Description = ForgottenDescription
+		}
+	}
+	if deletions.Abandoned != nil {
+		deletions.Abandoned = clone(deletions.Abandoned)
+		for _, d := range deletions.Abandoned.Deletions {
+			if forgotten[d.Description] {
+				d.Description = ForgottenDescription
+			}
+		}
+	}
+	// The table is awake now, and its shelf still has the header with which it last slept.
+	c.shelves.set(t.table, "", false)
+}
+
+func (c *Catalog) noteSearch(result *wire.SearchResult) {
+	t := c.table(TableID(result.GetTable()))
+	if t == nil {
+		return
+	}
+	ended := c.changeDeletions(t).Ended
+	for i, d := range ended {
+		if d.Erasure != nil && slices.Contains(result.Requests, d.Shown.Request) {
+			ended[i] = copyOfDeletion(d)
+			ended[i].Erasure = &wire.Erasure{Purges: d.Erasure.Purges, LastCounter: d.Erasure.LastCounter, SearchedIn: c.StoreMark(), Found: result.Found}
+		}
+	}
+}
+
+// PurgedHere returns the last purge of which this replica's own segments have nothing left. It is no part of the replicated state.
+func (c *Catalog) PurgedHere() uint64 {
+	if c.pager.HasDisk() {
+		if oldest := c.pager.Writer().OldestPurge(); oldest != 0 {
+			return min(oldest-1, c.Purges().GetBegun())
+		}
+	}
+	return c.Purges().GetBegun()
+}
+
+// purgesAtCut notes a clean checkpoint. Replicas purge at their own pace, so a new leader that was behind may have to
+// write one that is not clean. That takes back what the earlier ones had shown.
+func (c *Catalog) purgesAtCut(cut *wire.Cut) {
+	if !cut.GetCheckpoint() || c.Purges().GetBegun() == 0 {
+		return
+	}
+	next, purged := c.changePurges(), min(cut.GetPurged(), c.Purges().GetBegun())
+	n := indexOfPurge(next, purged)
+	link := cut.GetName()
+	if n < len(next.Checkpoints) {
+		link = next.Checkpoints[n].Link
+		next.Outdated += flagBits(next.Checkpoints[len(next.Checkpoints)-1].Purge > purged)
+	}
+	if next.Checkpoints = slices.Clone(next.Checkpoints[max(0, n+1-maxCleanCheckpoints):n]); purged > 0 {
+		next.Checkpoints = append(next.Checkpoints, &wire.CleanCheckpoint{Purge: purged, Link: link})
+	}
+}
+
+func indexOfPurge(p *wire.Purges, number uint64) int {
+	i, _ := slices.BinarySearchFunc(p.GetCheckpoints(), number, func(clean *wire.CleanCheckpoint, n uint64) int { return cmp.Compare(clean.Purge, n) })
+	return i
+}
+
+// CleanFrom returns the link from which no checkpoint has what a purge removes, or "" if there is none yet.
+func CleanFrom(p *wire.Purges, number uint64) string {
+	if i := indexOfPurge(p, number); i < len(p.GetCheckpoints()) {
+		return p.Checkpoints[i].Link
+	}
+	return ""
+}
