@@ -94,8 +94,10 @@ const (
 	// Undo a KEEP. With no id, it does so in every backup.
 	BackupStep_KIND_UNKEEP BackupStep_Kind = 11
 	BackupStep_KIND_DELETE BackupStep_Kind = 12
-	// A shard has no tag of a complete backup, which is then missing for good.
+	// A shard has no tag of a complete backup, or has one of another state. The backup is then missing for good.
 	BackupStep_KIND_DISOWN BackupStep_Kind = 13
+	// From level 5: of all the complete backups, just those in holds lack files in one shard.
+	BackupStep_KIND_LACK BackupStep_Kind = 770
 	// To any: follow a settled register. The outcome has the shard's tags of running backups, and the complete ones that it has no tag of.
 	BackupStep_KIND_FOLLOW BackupStep_Kind = 7
 	// To any: make garbage of some files that no hold names any more.
@@ -105,20 +107,21 @@ const (
 // Enum value maps for BackupStep_Kind.
 var (
 	BackupStep_Kind_name = map[int32]string{
-		0:  "KIND_UNSPECIFIED",
-		1:  "KIND_START_SCHEDULE",
-		2:  "KIND_BEGIN",
-		3:  "KIND_COMPLETE",
-		4:  "KIND_FAIL",
-		5:  "KIND_EXPIRE",
-		6:  "KIND_FORGET",
-		9:  "KIND_FIRST_DATA",
-		10: "KIND_KEEP",
-		11: "KIND_UNKEEP",
-		12: "KIND_DELETE",
-		13: "KIND_DISOWN",
-		7:  "KIND_FOLLOW",
-		8:  "KIND_RELEASE",
+		0:   "KIND_UNSPECIFIED",
+		1:   "KIND_START_SCHEDULE",
+		2:   "KIND_BEGIN",
+		3:   "KIND_COMPLETE",
+		4:   "KIND_FAIL",
+		5:   "KIND_EXPIRE",
+		6:   "KIND_FORGET",
+		9:   "KIND_FIRST_DATA",
+		10:  "KIND_KEEP",
+		11:  "KIND_UNKEEP",
+		12:  "KIND_DELETE",
+		13:  "KIND_DISOWN",
+		770: "KIND_LACK",
+		7:   "KIND_FOLLOW",
+		8:   "KIND_RELEASE",
 	}
 	BackupStep_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":    0,
@@ -133,6 +136,7 @@ var (
 		"KIND_UNKEEP":         11,
 		"KIND_DELETE":         12,
 		"KIND_DISOWN":         13,
+		"KIND_LACK":           770,
 		"KIND_FOLLOW":         7,
 		"KIND_RELEASE":        8,
 	}
@@ -193,7 +197,9 @@ type Backups struct {
 	// A takeover has tagged the head already, so the epoch that it begins needs no other tag.
 	HeadTagged bool `protobuf:"varint,10,opt,name=head_tagged,json=headTagged,proto3" json:"head_tagged,omitempty"`
 	// Only in shard 0, from level 4: counts the KEEPs for tables' restores.
-	CopyUses      uint64 `protobuf:"varint,30,opt,name=copy_uses,json=copyUses,proto3" json:"copy_uses,omitempty"`
+	CopyUses uint64 `protobuf:"varint,30,opt,name=copy_uses,json=copyUses,proto3" json:"copy_uses,omitempty"`
+	// For LACK.
+	Shard         uint32 `protobuf:"varint,770,opt,name=shard,proto3" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -315,6 +321,13 @@ func (x *Backups) GetHeadTagged() bool {
 func (x *Backups) GetCopyUses() uint64 {
 	if x != nil {
 		return x.CopyUses
+	}
+	return 0
+}
+
+func (x *Backups) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
 	}
 	return 0
 }
@@ -495,7 +508,9 @@ type TagLink struct {
 	// If not 0, it is then taken back to the start of the epoch whose hold has this number.
 	Number uint64 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
 	// Only in the register's parts: as in the shard's hold.
-	Recovery      bool `protobuf:"varint,4,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	Recovery bool `protobuf:"varint,4,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	// From level 5, and only in the register's parts and in answers: the tag names files that the store lacks.
+	LacksFiles    bool `protobuf:"varint,770,opt,name=lacks_files,json=lacksFiles,proto3" json:"lacks_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -551,6 +566,13 @@ func (x *TagLink) GetRecovery() bool {
 	return false
 }
 
+func (x *TagLink) GetLacksFiles() bool {
+	if x != nil {
+		return x.LacksFiles
+	}
+	return false
+}
+
 type BackupStep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  BackupStep_Kind        `protobuf:"varint,1,opt,name=kind,proto3,enum=tamp.wire.BackupStep_Kind" json:"kind,omitempty"`
@@ -565,7 +587,7 @@ type BackupStep struct {
 	Epoch   bool   `protobuf:"varint,8,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// For FAIL.
 	Reason string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
-	// For FOLLOW: what names the register's backups, and their states.
+	// For FOLLOW and LACK: what names the register's backups, and their states. For FOLLOW, at is the register's part of this shard.
 	Holds []*BackupHold `protobuf:"bytes,7,rep,name=holds,proto3" json:"holds,omitempty"`
 	// For FOLLOW: tag the running ones even at or below last_id. A rollback of the store may have taken the register back.
 	Again bool `protobuf:"varint,12,opt,name=again,proto3" json:"again,omitempty"`
@@ -836,7 +858,7 @@ var File_internal_wire_backup_proto protoreflect.FileDescriptor
 
 const file_internal_wire_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/backup.proto\x12\ttamp.wire\x1a\x1aproto/tamp/v1/backup.proto\"\xb0\x03\n" +
+	"\x1ainternal/wire/backup.proto\x12\ttamp.wire\x1a\x1aproto/tamp/v1/backup.proto\"\xc7\x03\n" +
 	"\aBackups\x12+\n" +
 	"\x05holds\x18\x01 \x03(\v2\x15.tamp.wire.BackupHoldR\x05holds\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12!\n" +
@@ -854,7 +876,8 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\vhead_tagged\x18\n" +
 	" \x01(\bR\n" +
 	"headTagged\x12\x1b\n" +
-	"\tcopy_uses\x18\x1e \x01(\x04R\bcopyUses\"\xc9\x03\n" +
+	"\tcopy_uses\x18\x1e \x01(\x04R\bcopyUses\x12\x15\n" +
+	"\x05shard\x18\x82\x06 \x01(\rR\x05shard\"\xc9\x03\n" +
 	"\n" +
 	"BackupHold\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x16\n" +
@@ -873,11 +896,13 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"old_layout\x18\f \x01(\bR\toldLayout\x12(\n" +
 	"\x05parts\x18\r \x03(\v2\x12.tamp.wire.TagLinkR\x05parts\x12'\n" +
 	"\x04uses\x18\x0e \x01(\v2\x13.tamp.v1.BackupUsesR\x04uses\x12\x1a\n" +
-	"\brecovery\x18\x0f \x01(\bR\brecovery\"Q\n" +
+	"\brecovery\x18\x0f \x01(\bR\brecovery\"s\n" +
 	"\aTagLink\x12\x12\n" +
 	"\x04link\x18\x01 \x01(\tR\x04link\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x1a\n" +
-	"\brecovery\x18\x04 \x01(\bR\brecovery\"\xb6\x05\n" +
+	"\brecovery\x18\x04 \x01(\bR\brecovery\x12 \n" +
+	"\vlacks_files\x18\x82\x06 \x01(\bR\n" +
+	"lacksFiles\"\xc6\x05\n" +
 	"\n" +
 	"BackupStep\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.tamp.wire.BackupStep.KindR\x04kind\x12\x0e\n" +
@@ -893,7 +918,7 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\x04uses\x18\n" +
 	" \x01(\v2\x13.tamp.v1.BackupUsesR\x04uses\x124\n" +
 	"\x06delete\x18\v \x01(\v2\x1c.tamp.v1.DeleteBackupRequestR\x06delete\x12\x1b\n" +
-	"\tcopy_uses\x18\x1e \x01(\x04R\bcopyUses\"\x83\x02\n" +
+	"\tcopy_uses\x18\x1e \x01(\x04R\bcopyUses\"\x93\x02\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13KIND_START_SCHEDULE\x10\x01\x12\x0e\n" +
@@ -908,7 +933,8 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\x12\x0f\n" +
 	"\vKIND_UNKEEP\x10\v\x12\x0f\n" +
 	"\vKIND_DELETE\x10\f\x12\x0f\n" +
-	"\vKIND_DISOWN\x10\r\x12\x0f\n" +
+	"\vKIND_DISOWN\x10\r\x12\x0e\n" +
+	"\tKIND_LACK\x10\x82\x06\x12\x0f\n" +
 	"\vKIND_FOLLOW\x10\a\x12\x10\n" +
 	"\fKIND_RELEASE\x10\b\"L\n" +
 	"\bKeptRuns\x12\x14\n" +

@@ -51,6 +51,13 @@ func (m *Backups) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Shard != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Shard))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.CopyUses != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopyUses))
 		i--
@@ -358,6 +365,18 @@ func (m *TagLink) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LacksFiles {
+		i--
+		if m.LacksFiles {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Recovery {
 		i--
@@ -699,6 +718,9 @@ func (m *Backups) SizeVT() (n int) {
 	if m.CopyUses != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CopyUses))
 	}
+	if m.Shard != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Shard))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -792,6 +814,9 @@ func (m *TagLink) SizeVT() (n int) {
 	}
 	if m.Recovery {
 		n += 2
+	}
+	if m.LacksFiles {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1201,6 +1226,25 @@ func (m *Backups) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CopyUses |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 770:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shard", wireType)
+			}
+			m.Shard = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Shard |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1820,6 +1864,26 @@ func (m *TagLink) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Recovery = bool(v != 0)
+		case 770:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksFiles", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksFiles = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

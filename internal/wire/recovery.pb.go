@@ -68,7 +68,7 @@ func (x Takeover_Credentials) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Takeover_Credentials.Descriptor instead.
 func (Takeover_Credentials) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{5, 0}
+	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // What a shard knows of a restore, a takeover or a move that is under way.
@@ -91,7 +91,9 @@ type Recovery struct {
 	// The last link that was named before a takeover went on in another store, as in a copy of the bucket.
 	ForkedAt string `protobuf:"bytes,8,opt,name=forked_at,json=forkedAt,proto3" json:"forked_at,omitempty"`
 	// From level 4.
-	Rewound       *Rewound `protobuf:"bytes,9,opt,name=rewound,proto3" json:"rewound,omitempty"`
+	Rewound *Rewound `protobuf:"bytes,9,opt,name=rewound,proto3" json:"rewound,omitempty"`
+	// From level 5.
+	LastTakeover  *KeptTakeover `protobuf:"bytes,770,opt,name=last_takeover,json=lastTakeover,proto3" json:"last_takeover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -196,6 +198,166 @@ func (x *Recovery) GetRewound() *Rewound {
 	return nil
 }
 
+func (x *Recovery) GetLastTakeover() *KeptTakeover {
+	if x != nil {
+		return x.LastTakeover
+	}
+	return nil
+}
+
+// A shard's part of the report of a takeover, which it keeps in case the answer was lost.
+type KeptTakeover struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in the TakeoverRequest.
+	Request uint64            `protobuf:"fixed64,1,opt,name=request,proto3" json:"request,omitempty"`
+	Report  *v1.ShardTakeover `protobuf:"bytes,2,opt,name=report,proto3" json:"report,omitempty"`
+	// The shard's time when it was taken over.
+	TimeMs        int64 `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeptTakeover) Reset() {
+	*x = KeptTakeover{}
+	mi := &file_internal_wire_recovery_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeptTakeover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeptTakeover) ProtoMessage() {}
+
+func (x *KeptTakeover) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_recovery_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeptTakeover.ProtoReflect.Descriptor instead.
+func (*KeptTakeover) Descriptor() ([]byte, []int) {
+	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *KeptTakeover) GetRequest() uint64 {
+	if x != nil {
+		return x.Request
+	}
+	return 0
+}
+
+func (x *KeptTakeover) GetReport() *v1.ShardTakeover {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
+func (x *KeptTakeover) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+// The files that an operator has given up, and that the store still lacks. From level 5.
+type GivenUpFiles struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It rises with each change, so that a late one is refused.
+	Revision uint64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The hashes of their paths, rising, as far as there is room.
+	Hashes []uint64 `protobuf:"fixed64,2,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
+	// The tables that have them, rising. If there is no room for all, any_table is set instead.
+	Tables   []uint64 `protobuf:"varint,3,rep,packed,name=tables,proto3" json:"tables,omitempty"`
+	AnyTable bool     `protobuf:"varint,4,opt,name=any_table,json=anyTable,proto3" json:"any_table,omitempty"`
+	// The numbers of the shard's tags that name a missing file, rising.
+	Lacking []uint64 `protobuf:"varint,5,rep,packed,name=lacking,proto3" json:"lacking,omitempty"`
+	// That list is final for the tags up to this number.
+	CheckedThrough uint64 `protobuf:"varint,6,opt,name=checked_through,json=checkedThrough,proto3" json:"checked_through,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *GivenUpFiles) Reset() {
+	*x = GivenUpFiles{}
+	mi := &file_internal_wire_recovery_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GivenUpFiles) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GivenUpFiles) ProtoMessage() {}
+
+func (x *GivenUpFiles) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_recovery_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GivenUpFiles.ProtoReflect.Descriptor instead.
+func (*GivenUpFiles) Descriptor() ([]byte, []int) {
+	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *GivenUpFiles) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *GivenUpFiles) GetHashes() []uint64 {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
+func (x *GivenUpFiles) GetTables() []uint64 {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+func (x *GivenUpFiles) GetAnyTable() bool {
+	if x != nil {
+		return x.AnyTable
+	}
+	return false
+}
+
+func (x *GivenUpFiles) GetLacking() []uint64 {
+	if x != nil {
+		return x.Lacking
+	}
+	return nil
+}
+
+func (x *GivenUpFiles) GetCheckedThrough() uint64 {
+	if x != nil {
+		return x.CheckedThrough
+	}
+	return 0
+}
+
 // The last restore that took a shard back to a backup or a time. Shards that differ in it are not of one state.
 type Rewound struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -213,7 +375,7 @@ type Rewound struct {
 
 func (x *Rewound) Reset() {
 	*x = Rewound{}
-	mi := &file_internal_wire_recovery_proto_msgTypes[1]
+	mi := &file_internal_wire_recovery_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -225,7 +387,7 @@ func (x *Rewound) String() string {
 func (*Rewound) ProtoMessage() {}
 
 func (x *Rewound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_recovery_proto_msgTypes[1]
+	mi := &file_internal_wire_recovery_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -238,7 +400,7 @@ func (x *Rewound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewound.ProtoReflect.Descriptor instead.
 func (*Rewound) Descriptor() ([]byte, []int) {
-	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Rewound) GetNumber() uint64 {
@@ -280,7 +442,7 @@ type LeftStore struct {
 
 func (x *LeftStore) Reset() {
 	*x = LeftStore{}
-	mi := &file_internal_wire_recovery_proto_msgTypes[2]
+	mi := &file_internal_wire_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -292,7 +454,7 @@ func (x *LeftStore) String() string {
 func (*LeftStore) ProtoMessage() {}
 
 func (x *LeftStore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_recovery_proto_msgTypes[2]
+	mi := &file_internal_wire_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -305,7 +467,7 @@ func (x *LeftStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeftStore.ProtoReflect.Descriptor instead.
 func (*LeftStore) Descriptor() ([]byte, []int) {
-	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LeftStore) GetStore() *v1.Store {
@@ -335,6 +497,8 @@ type RecoveryStep struct {
 	//	*RecoveryStep_Piece
 	//	*RecoveryStep_Take
 	//	*RecoveryStep_Noted
+	//	*RecoveryStep_AskTags
+	//	*RecoveryStep_GivenUp
 	Step          isRecoveryStep_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -342,7 +506,7 @@ type RecoveryStep struct {
 
 func (x *RecoveryStep) Reset() {
 	*x = RecoveryStep{}
-	mi := &file_internal_wire_recovery_proto_msgTypes[3]
+	mi := &file_internal_wire_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -354,7 +518,7 @@ func (x *RecoveryStep) String() string {
 func (*RecoveryStep) ProtoMessage() {}
 
 func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_recovery_proto_msgTypes[3]
+	mi := &file_internal_wire_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -367,7 +531,7 @@ func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep.ProtoReflect.Descriptor instead.
 func (*RecoveryStep) Descriptor() ([]byte, []int) {
-	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RecoveryStep) GetTenure() uint64 {
@@ -427,6 +591,24 @@ func (x *RecoveryStep) GetNoted() string {
 	return ""
 }
 
+func (x *RecoveryStep) GetAskTags() bool {
+	if x != nil {
+		if x, ok := x.Step.(*RecoveryStep_AskTags); ok {
+			return x.AskTags
+		}
+	}
+	return false
+}
+
+func (x *RecoveryStep) GetGivenUp() *GivenUpFiles {
+	if x != nil {
+		if x, ok := x.Step.(*RecoveryStep_GivenUp); ok {
+			return x.GivenUp
+		}
+	}
+	return nil
+}
+
 type isRecoveryStep_Step interface {
 	isRecoveryStep_Step()
 }
@@ -449,6 +631,16 @@ type RecoveryStep_Noted struct {
 	Noted string `protobuf:"bytes,6,opt,name=noted,proto3,oneof"`
 }
 
+type RecoveryStep_AskTags struct {
+	// From level 5. It changes nothing, and its outcome has all the shard's tags too.
+	AskTags bool `protobuf:"varint,770,opt,name=ask_tags,json=askTags,proto3,oneof"`
+}
+
+type RecoveryStep_GivenUp struct {
+	// From level 5. It takes the place of the revision before it.
+	GivenUp *GivenUpFiles `protobuf:"bytes,771,opt,name=given_up,json=givenUp,proto3,oneof"`
+}
+
 func (*RecoveryStep_Ask) isRecoveryStep_Step() {}
 
 func (*RecoveryStep_Piece) isRecoveryStep_Step() {}
@@ -456,6 +648,10 @@ func (*RecoveryStep_Piece) isRecoveryStep_Step() {}
 func (*RecoveryStep_Take) isRecoveryStep_Step() {}
 
 func (*RecoveryStep_Noted) isRecoveryStep_Step() {}
+
+func (*RecoveryStep_AskTags) isRecoveryStep_Step() {}
+
+func (*RecoveryStep_GivenUp) isRecoveryStep_Step() {}
 
 type AdoptedPiece struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -470,7 +666,7 @@ type AdoptedPiece struct {
 
 func (x *AdoptedPiece) Reset() {
 	*x = AdoptedPiece{}
-	mi := &file_internal_wire_recovery_proto_msgTypes[4]
+	mi := &file_internal_wire_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +678,7 @@ func (x *AdoptedPiece) String() string {
 func (*AdoptedPiece) ProtoMessage() {}
 
 func (x *AdoptedPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_recovery_proto_msgTypes[4]
+	mi := &file_internal_wire_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +691,7 @@ func (x *AdoptedPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptedPiece.ProtoReflect.Descriptor instead.
 func (*AdoptedPiece) Descriptor() ([]byte, []int) {
-	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AdoptedPiece) GetIndex() uint32 {
@@ -541,14 +737,16 @@ type Takeover struct {
 	// Set if this ends a move of the cluster's own, which may not have sealed that store.
 	Left *LeftStore `protobuf:"bytes,8,opt,name=left,proto3" json:"left,omitempty"`
 	// A link that passes for the head but cannot be replayed, so that the shard goes on from an earlier one.
-	PassedOver    string `protobuf:"bytes,7,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
+	PassedOver string `protobuf:"bytes,7,opt,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
+	// From level 5.
+	Report        *KeptTakeover `protobuf:"bytes,770,opt,name=report,proto3" json:"report,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Takeover) Reset() {
 	*x = Takeover{}
-	mi := &file_internal_wire_recovery_proto_msgTypes[5]
+	mi := &file_internal_wire_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +758,7 @@ func (x *Takeover) String() string {
 func (*Takeover) ProtoMessage() {}
 
 func (x *Takeover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_recovery_proto_msgTypes[5]
+	mi := &file_internal_wire_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +771,7 @@ func (x *Takeover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
 func (*Takeover) Descriptor() ([]byte, []int) {
-	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Takeover) GetPieces() uint32 {
@@ -632,11 +830,18 @@ func (x *Takeover) GetPassedOver() string {
 	return ""
 }
 
+func (x *Takeover) GetReport() *KeptTakeover {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
 var File_internal_wire_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_wire_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/wire/recovery.proto\x12\ttamp.wire\x1a\x1ainternal/wire/record.proto\x1a\x1bproto/tamp/v1/cluster.proto\"\xe8\x02\n" +
+	"\x1cinternal/wire/recovery.proto\x12\ttamp.wire\x1a\x1ainternal/wire/record.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x1cproto/tamp/v1/recovery.proto\"\xa7\x03\n" +
 	"\bRecovery\x12\x1c\n" +
 	"\trestoring\x18\x01 \x01(\bR\trestoring\x12'\n" +
 	"\x0fmissing_allowed\x18\x02 \x01(\bR\x0emissingAllowed\x12(\n" +
@@ -649,7 +854,19 @@ const file_internal_wire_recovery_proto_rawDesc = "" +
 	"\vtaken_epoch\x18\x06 \x01(\x04R\n" +
 	"takenEpoch\x12\x1b\n" +
 	"\tforked_at\x18\b \x01(\tR\bforkedAt\x12,\n" +
-	"\arewound\x18\t \x01(\v2\x12.tamp.wire.RewoundR\arewound\"j\n" +
+	"\arewound\x18\t \x01(\v2\x12.tamp.wire.RewoundR\arewound\x12=\n" +
+	"\rlast_takeover\x18\x82\x06 \x01(\v2\x17.tamp.wire.KeptTakeoverR\flastTakeover\"q\n" +
+	"\fKeptTakeover\x12\x18\n" +
+	"\arequest\x18\x01 \x01(\x06R\arequest\x12.\n" +
+	"\x06report\x18\x02 \x01(\v2\x16.tamp.v1.ShardTakeoverR\x06report\x12\x17\n" +
+	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\"\xba\x01\n" +
+	"\fGivenUpFiles\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x16\n" +
+	"\x06hashes\x18\x02 \x03(\x06R\x06hashes\x12\x16\n" +
+	"\x06tables\x18\x03 \x03(\x04R\x06tables\x12\x1b\n" +
+	"\tany_table\x18\x04 \x01(\bR\banyTable\x12\x18\n" +
+	"\alacking\x18\x05 \x03(\x04R\alacking\x12'\n" +
+	"\x0fchecked_through\x18\x06 \x01(\x04R\x0echeckedThrough\"j\n" +
 	"\aRewound\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05point\x18\x02 \x01(\tR\x05point\x12\x17\n" +
@@ -657,20 +874,22 @@ const file_internal_wire_recovery_proto_rawDesc = "" +
 	"\acluster\x18\x04 \x01(\x06R\acluster\"E\n" +
 	"\tLeftStore\x12$\n" +
 	"\x05store\x18\x01 \x01(\v2\x0e.tamp.v1.StoreR\x05store\x12\x12\n" +
-	"\x04link\x18\x02 \x01(\tR\x04link\"\xd2\x01\n" +
+	"\x04link\x18\x02 \x01(\tR\x04link\"\xa7\x02\n" +
 	"\fRecoveryStep\x12\x16\n" +
 	"\x06tenure\x18\x01 \x01(\x06R\x06tenure\x12\x1a\n" +
 	"\btakeover\x18\x02 \x01(\x06R\btakeover\x12\x12\n" +
 	"\x03ask\x18\x03 \x01(\bH\x00R\x03ask\x12/\n" +
 	"\x05piece\x18\x04 \x01(\v2\x17.tamp.wire.AdoptedPieceH\x00R\x05piece\x12)\n" +
 	"\x04take\x18\x05 \x01(\v2\x13.tamp.wire.TakeoverH\x00R\x04take\x12\x16\n" +
-	"\x05noted\x18\x06 \x01(\tH\x00R\x05notedB\x06\n" +
+	"\x05noted\x18\x06 \x01(\tH\x00R\x05noted\x12\x1c\n" +
+	"\bask_tags\x18\x82\x06 \x01(\bH\x00R\aaskTags\x125\n" +
+	"\bgiven_up\x18\x83\x06 \x01(\v2\x17.tamp.wire.GivenUpFilesH\x00R\agivenUpB\x06\n" +
 	"\x04step\"d\n" +
 	"\fAdoptedPiece\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x18\n" +
 	"\asegment\x18\x03 \x01(\x06R\asegment\x12\x10\n" +
-	"\x03sum\x18\x04 \x01(\x06R\x03sum\"\xa2\x03\n" +
+	"\x03sum\x18\x04 \x01(\x06R\x03sum\"\xd4\x03\n" +
 	"\bTakeover\x12\x16\n" +
 	"\x06pieces\x18\x01 \x01(\rR\x06pieces\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\x06R\x05chain\x120\n" +
@@ -680,7 +899,8 @@ const file_internal_wire_recovery_proto_rawDesc = "" +
 	"\rallow_missing\x18\x06 \x01(\bR\fallowMissing\x12(\n" +
 	"\x04left\x18\b \x01(\v2\x14.tamp.wire.LeftStoreR\x04left\x12\x1f\n" +
 	"\vpassed_over\x18\a \x01(\tR\n" +
-	"passedOver\"T\n" +
+	"passedOver\x120\n" +
+	"\x06report\x18\x82\x06 \x01(\v2\x17.tamp.wire.KeptTakeoverR\x06report\"T\n" +
 	"\vCredentials\x12\x14\n" +
 	"\x10CREDENTIALS_KEEP\x10\x00\x12\x17\n" +
 	"\x13CREDENTIALS_SUSPEND\x10\x01\x12\x16\n" +
@@ -699,34 +919,41 @@ func file_internal_wire_recovery_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_recovery_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_wire_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_wire_recovery_proto_goTypes = []any{
 	(Takeover_Credentials)(0), // 0: tamp.wire.Takeover.Credentials
 	(*Recovery)(nil),          // 1: tamp.wire.Recovery
-	(*Rewound)(nil),           // 2: tamp.wire.Rewound
-	(*LeftStore)(nil),         // 3: tamp.wire.LeftStore
-	(*RecoveryStep)(nil),      // 4: tamp.wire.RecoveryStep
-	(*AdoptedPiece)(nil),      // 5: tamp.wire.AdoptedPiece
-	(*Takeover)(nil),          // 6: tamp.wire.Takeover
-	(*v1.Store)(nil),          // 7: tamp.v1.Store
-	(*ClusterRecord)(nil),     // 8: tamp.wire.ClusterRecord
-	(*v1.Settings)(nil),       // 9: tamp.v1.Settings
+	(*KeptTakeover)(nil),      // 2: tamp.wire.KeptTakeover
+	(*GivenUpFiles)(nil),      // 3: tamp.wire.GivenUpFiles
+	(*Rewound)(nil),           // 4: tamp.wire.Rewound
+	(*LeftStore)(nil),         // 5: tamp.wire.LeftStore
+	(*RecoveryStep)(nil),      // 6: tamp.wire.RecoveryStep
+	(*AdoptedPiece)(nil),      // 7: tamp.wire.AdoptedPiece
+	(*Takeover)(nil),          // 8: tamp.wire.Takeover
+	(*v1.ShardTakeover)(nil),  // 9: tamp.v1.ShardTakeover
+	(*v1.Store)(nil),          // 10: tamp.v1.Store
+	(*ClusterRecord)(nil),     // 11: tamp.wire.ClusterRecord
+	(*v1.Settings)(nil),       // 12: tamp.v1.Settings
 }
 var file_internal_wire_recovery_proto_depIdxs = []int32{
-	3, // 0: tamp.wire.Recovery.left:type_name -> tamp.wire.LeftStore
-	2, // 1: tamp.wire.Recovery.rewound:type_name -> tamp.wire.Rewound
-	7, // 2: tamp.wire.LeftStore.store:type_name -> tamp.v1.Store
-	5, // 3: tamp.wire.RecoveryStep.piece:type_name -> tamp.wire.AdoptedPiece
-	6, // 4: tamp.wire.RecoveryStep.take:type_name -> tamp.wire.Takeover
-	8, // 5: tamp.wire.Takeover.record:type_name -> tamp.wire.ClusterRecord
-	9, // 6: tamp.wire.Takeover.settings:type_name -> tamp.v1.Settings
-	0, // 7: tamp.wire.Takeover.credentials:type_name -> tamp.wire.Takeover.Credentials
-	3, // 8: tamp.wire.Takeover.left:type_name -> tamp.wire.LeftStore
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	5,  // 0: tamp.wire.Recovery.left:type_name -> tamp.wire.LeftStore
+	4,  // 1: tamp.wire.Recovery.rewound:type_name -> tamp.wire.Rewound
+	2,  // 2: tamp.wire.Recovery.last_takeover:type_name -> tamp.wire.KeptTakeover
+	9,  // 3: tamp.wire.KeptTakeover.report:type_name -> tamp.v1.ShardTakeover
+	10, // 4: tamp.wire.LeftStore.store:type_name -> tamp.v1.Store
+	7,  // 5: tamp.wire.RecoveryStep.piece:type_name -> tamp.wire.AdoptedPiece
+	8,  // 6: tamp.wire.RecoveryStep.take:type_name -> tamp.wire.Takeover
+	3,  // 7: tamp.wire.RecoveryStep.given_up:type_name -> tamp.wire.GivenUpFiles
+	11, // 8: tamp.wire.Takeover.record:type_name -> tamp.wire.ClusterRecord
+	12, // 9: tamp.wire.Takeover.settings:type_name -> tamp.v1.Settings
+	0,  // 10: tamp.wire.Takeover.credentials:type_name -> tamp.wire.Takeover.Credentials
+	5,  // 11: tamp.wire.Takeover.left:type_name -> tamp.wire.LeftStore
+	2,  // 12: tamp.wire.Takeover.report:type_name -> tamp.wire.KeptTakeover
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_recovery_proto_init() }
@@ -735,11 +962,13 @@ func file_internal_wire_recovery_proto_init() {
 		return
 	}
 	file_internal_wire_record_proto_init()
-	file_internal_wire_recovery_proto_msgTypes[3].OneofWrappers = []any{
+	file_internal_wire_recovery_proto_msgTypes[5].OneofWrappers = []any{
 		(*RecoveryStep_Ask)(nil),
 		(*RecoveryStep_Piece)(nil),
 		(*RecoveryStep_Take)(nil),
 		(*RecoveryStep_Noted)(nil),
+		(*RecoveryStep_AskTags)(nil),
+		(*RecoveryStep_GivenUp)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -747,7 +976,7 @@ func file_internal_wire_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_recovery_proto_rawDesc), len(file_internal_wire_recovery_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -35,16 +35,19 @@ const (
 	SalvageStep_KIND_COMMIT SalvageStep_Kind = 3
 	// Gives the lost changes of some tables, or all. With give_up, it forgets them.
 	SalvageStep_KIND_CHANGES SalvageStep_Kind = 4
+	// From level 5. It changes nothing, and gives what the last salvage did.
+	SalvageStep_KIND_REPORT SalvageStep_Kind = 770
 )
 
 // Enum value maps for SalvageStep_Kind.
 var (
 	SalvageStep_Kind_name = map[int32]string{
-		0: "KIND_ASK",
-		1: "KIND_FORECAST",
-		2: "KIND_BEGIN",
-		3: "KIND_COMMIT",
-		4: "KIND_CHANGES",
+		0:   "KIND_ASK",
+		1:   "KIND_FORECAST",
+		2:   "KIND_BEGIN",
+		3:   "KIND_COMMIT",
+		4:   "KIND_CHANGES",
+		770: "KIND_REPORT",
 	}
 	SalvageStep_Kind_value = map[string]int32{
 		"KIND_ASK":      0,
@@ -52,6 +55,7 @@ var (
 		"KIND_BEGIN":    2,
 		"KIND_COMMIT":   3,
 		"KIND_CHANGES":  4,
+		"KIND_REPORT":   770,
 	}
 )
 
@@ -132,7 +136,7 @@ func (x EarlierStep_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use EarlierStep_Kind.Descriptor instead.
 func (EarlierStep_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{15, 0}
+	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{17, 0}
 }
 
 // An ingest that has committed, with all that is needed to commit it again.
@@ -1058,7 +1062,9 @@ type SalvageStep struct {
 	// As ASK gave them. If they have changed, the step is refused.
 	Terms uint64 `protobuf:"fixed64,10,opt,name=terms,proto3" json:"terms,omitempty"`
 	// For CHANGES.
-	Tables        []string `protobuf:"bytes,11,rep,name=tables,proto3" json:"tables,omitempty"`
+	Tables []string `protobuf:"bytes,11,rep,name=tables,proto3" json:"tables,omitempty"`
+	// From level 5: as in the SalvageRequest. If it is set, the shard keeps what the step has done.
+	Request       uint64 `protobuf:"fixed64,770,opt,name=request,proto3" json:"request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1177,6 +1183,146 @@ func (x *SalvageStep) GetTables() []string {
 	return nil
 }
 
+func (x *SalvageStep) GetRequest() uint64 {
+	if x != nil {
+		return x.Request
+	}
+	return 0
+}
+
+// What the last salvage has done in a shard, which is kept in case the answer was lost. From level 5.
+type KeptSalvage struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Request uint64                 `protobuf:"fixed64,1,opt,name=request,proto3" json:"request,omitempty"`
+	// The shard's time at its last step.
+	TimeMs int64 `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// What was done with each list, in the order of their first steps.
+	Lists []*KeptList `protobuf:"bytes,3,rep,name=lists,proto3" json:"lists,omitempty"`
+	// The lost changes that it gave up.
+	Changes []*v1.LostChange `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
+	// How many given-up ingests the lists name.
+	Named         uint32 `protobuf:"varint,5,opt,name=named,proto3" json:"named,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeptSalvage) Reset() {
+	*x = KeptSalvage{}
+	mi := &file_internal_wire_salvage_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeptSalvage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeptSalvage) ProtoMessage() {}
+
+func (x *KeptSalvage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_salvage_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeptSalvage.ProtoReflect.Descriptor instead.
+func (*KeptSalvage) Descriptor() ([]byte, []int) {
+	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *KeptSalvage) GetRequest() uint64 {
+	if x != nil {
+		return x.Request
+	}
+	return 0
+}
+
+func (x *KeptSalvage) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *KeptSalvage) GetLists() []*KeptList {
+	if x != nil {
+		return x.Lists
+	}
+	return nil
+}
+
+func (x *KeptSalvage) GetChanges() []*v1.LostChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *KeptSalvage) GetNamed() uint32 {
+	if x != nil {
+		return x.Named
+	}
+	return 0
+}
+
+type KeptList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Did           *v1.TableSalvage       `protobuf:"bytes,2,opt,name=did,proto3" json:"did,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeptList) Reset() {
+	*x = KeptList{}
+	mi := &file_internal_wire_salvage_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeptList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeptList) ProtoMessage() {}
+
+func (x *KeptList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_salvage_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeptList.ProtoReflect.Descriptor instead.
+func (*KeptList) Descriptor() ([]byte, []int) {
+	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *KeptList) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *KeptList) GetDid() *v1.TableSalvage {
+	if x != nil {
+		return x.Did
+	}
+	return nil
+}
+
 type SalvageAnswer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For ASK. It is unset if there is no such list.
@@ -1188,15 +1334,17 @@ type SalvageAnswer struct {
 	// What the step has done, or for FORECAST, would do. For ASK, only left is set.
 	Did *v1.TableSalvage `protobuf:"bytes,4,opt,name=did,proto3" json:"did,omitempty"`
 	// Whether any change is lost, and for CHANGES, those that were asked for.
-	HasChanges    bool             `protobuf:"varint,6,opt,name=has_changes,json=hasChanges,proto3" json:"has_changes,omitempty"`
-	Changes       []*v1.LostChange `protobuf:"bytes,7,rep,name=changes,proto3" json:"changes,omitempty"`
+	HasChanges bool             `protobuf:"varint,6,opt,name=has_changes,json=hasChanges,proto3" json:"has_changes,omitempty"`
+	Changes    []*v1.LostChange `protobuf:"bytes,7,rep,name=changes,proto3" json:"changes,omitempty"`
+	// For REPORT.
+	Kept          *KeptSalvage `protobuf:"bytes,770,opt,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SalvageAnswer) Reset() {
 	*x = SalvageAnswer{}
-	mi := &file_internal_wire_salvage_proto_msgTypes[12]
+	mi := &file_internal_wire_salvage_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1356,7 @@ func (x *SalvageAnswer) String() string {
 func (*SalvageAnswer) ProtoMessage() {}
 
 func (x *SalvageAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_salvage_proto_msgTypes[12]
+	mi := &file_internal_wire_salvage_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1369,7 @@ func (x *SalvageAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SalvageAnswer.ProtoReflect.Descriptor instead.
 func (*SalvageAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SalvageAnswer) GetPage() *LostIngests {
@@ -1273,6 +1421,13 @@ func (x *SalvageAnswer) GetChanges() []*v1.LostChange {
 	return nil
 }
 
+func (x *SalvageAnswer) GetKept() *KeptSalvage {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
+}
+
 // What a shard knows of the uploads of earlier epochs.
 type Earlier struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1296,7 +1451,7 @@ type Earlier struct {
 
 func (x *Earlier) Reset() {
 	*x = Earlier{}
-	mi := &file_internal_wire_salvage_proto_msgTypes[13]
+	mi := &file_internal_wire_salvage_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1463,7 @@ func (x *Earlier) String() string {
 func (*Earlier) ProtoMessage() {}
 
 func (x *Earlier) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_salvage_proto_msgTypes[13]
+	mi := &file_internal_wire_salvage_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1476,7 @@ func (x *Earlier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Earlier.ProtoReflect.Descriptor instead.
 func (*Earlier) Descriptor() ([]byte, []int) {
-	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Earlier) GetIncarnations() []uint32 {
@@ -1390,7 +1545,7 @@ type TokenRange struct {
 
 func (x *TokenRange) Reset() {
 	*x = TokenRange{}
-	mi := &file_internal_wire_salvage_proto_msgTypes[14]
+	mi := &file_internal_wire_salvage_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1557,7 @@ func (x *TokenRange) String() string {
 func (*TokenRange) ProtoMessage() {}
 
 func (x *TokenRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_salvage_proto_msgTypes[14]
+	mi := &file_internal_wire_salvage_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1570,7 @@ func (x *TokenRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenRange.ProtoReflect.Descriptor instead.
 func (*TokenRange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TokenRange) GetFirst() uint64 {
@@ -1446,7 +1601,7 @@ type EarlierStep struct {
 
 func (x *EarlierStep) Reset() {
 	*x = EarlierStep{}
-	mi := &file_internal_wire_salvage_proto_msgTypes[15]
+	mi := &file_internal_wire_salvage_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1613,7 @@ func (x *EarlierStep) String() string {
 func (*EarlierStep) ProtoMessage() {}
 
 func (x *EarlierStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_salvage_proto_msgTypes[15]
+	mi := &file_internal_wire_salvage_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1626,7 @@ func (x *EarlierStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierStep.ProtoReflect.Descriptor instead.
 func (*EarlierStep) Descriptor() ([]byte, []int) {
-	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_salvage_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *EarlierStep) GetKind() EarlierStep_Kind {
@@ -1580,7 +1735,7 @@ const file_internal_wire_salvage_proto_rawDesc = "" +
 	"\x06Change\x12)\n" +
 	"\x05shown\x18\x01 \x01(\v2\x13.tamp.v1.LostChangeR\x05shown\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
-	"\x04link\x18\x03 \x01(\x04R\x04link\"\xb9\x03\n" +
+	"\x04link\x18\x03 \x01(\x04R\x04link\"\xe6\x03\n" +
 	"\vSalvageStep\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.tamp.wire.SalvageStep.KindR\x04kind\x12\x12\n" +
 	"\x04list\x18\x02 \x01(\x04R\x04list\x12\x16\n" +
@@ -1594,14 +1749,25 @@ const file_internal_wire_salvage_proto_rawDesc = "" +
 	"\x06misfit\x18\t \x01(\tR\x06misfit\x12\x14\n" +
 	"\x05terms\x18\n" +
 	" \x01(\x06R\x05terms\x12\x16\n" +
-	"\x06tables\x18\v \x03(\tR\x06tables\"Z\n" +
+	"\x06tables\x18\v \x03(\tR\x06tables\x12\x19\n" +
+	"\arequest\x18\x82\x06 \x01(\x06R\arequest\"l\n" +
 	"\x04Kind\x12\f\n" +
 	"\bKIND_ASK\x10\x00\x12\x11\n" +
 	"\rKIND_FORECAST\x10\x01\x12\x0e\n" +
 	"\n" +
 	"KIND_BEGIN\x10\x02\x12\x0f\n" +
 	"\vKIND_COMMIT\x10\x03\x12\x10\n" +
-	"\fKIND_CHANGES\x10\x04\"\x8c\x02\n" +
+	"\fKIND_CHANGES\x10\x04\x12\x10\n" +
+	"\vKIND_REPORT\x10\x82\x06\"\xb0\x01\n" +
+	"\vKeptSalvage\x12\x18\n" +
+	"\arequest\x18\x01 \x01(\x06R\arequest\x12\x17\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12)\n" +
+	"\x05lists\x18\x03 \x03(\v2\x13.tamp.wire.KeptListR\x05lists\x12-\n" +
+	"\achanges\x18\x04 \x03(\v2\x13.tamp.v1.LostChangeR\achanges\x12\x14\n" +
+	"\x05named\x18\x05 \x01(\rR\x05named\"K\n" +
+	"\bKeptList\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12'\n" +
+	"\x03did\x18\x02 \x01(\v2\x15.tamp.v1.TableSalvageR\x03did\"\xb9\x02\n" +
 	"\rSalvageAnswer\x12*\n" +
 	"\x04page\x18\x01 \x01(\v2\x16.tamp.wire.LostIngestsR\x04page\x12$\n" +
 	"\x05table\x18\x02 \x01(\v2\x0e.tamp.v1.TableR\x05table\x12\x14\n" +
@@ -1610,7 +1776,8 @@ const file_internal_wire_salvage_proto_rawDesc = "" +
 	"\x03did\x18\x04 \x01(\v2\x15.tamp.v1.TableSalvageR\x03did\x12\x1f\n" +
 	"\vhas_changes\x18\x06 \x01(\bR\n" +
 	"hasChanges\x12-\n" +
-	"\achanges\x18\a \x03(\v2\x13.tamp.v1.LostChangeR\achanges\"\x93\x02\n" +
+	"\achanges\x18\a \x03(\v2\x13.tamp.v1.LostChangeR\achanges\x12+\n" +
+	"\x04kept\x18\x82\x06 \x01(\v2\x16.tamp.wire.KeptSalvageR\x04kept\"\x93\x02\n" +
 	"\aEarlier\x12\"\n" +
 	"\fincarnations\x18\x01 \x03(\aR\fincarnations\x12\x14\n" +
 	"\x05asked\x18\x02 \x01(\x04R\x05asked\x12\x14\n" +
@@ -1650,7 +1817,7 @@ func file_internal_wire_salvage_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_salvage_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_salvage_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_wire_salvage_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_wire_salvage_proto_goTypes = []any{
 	(SalvageStep_Kind)(0),     // 0: tamp.wire.SalvageStep.Kind
 	(EarlierStep_Kind)(0),     // 1: tamp.wire.EarlierStep.Kind
@@ -1666,48 +1833,54 @@ var file_internal_wire_salvage_proto_goTypes = []any{
 	(*Changes)(nil),           // 11: tamp.wire.Changes
 	(*Change)(nil),            // 12: tamp.wire.Change
 	(*SalvageStep)(nil),       // 13: tamp.wire.SalvageStep
-	(*SalvageAnswer)(nil),     // 14: tamp.wire.SalvageAnswer
-	(*Earlier)(nil),           // 15: tamp.wire.Earlier
-	(*TokenRange)(nil),        // 16: tamp.wire.TokenRange
-	(*EarlierStep)(nil),       // 17: tamp.wire.EarlierStep
-	(*v1.Cells)(nil),          // 18: tamp.v1.Cells
-	(*v1.TableSpec)(nil),      // 19: tamp.v1.TableSpec
-	(*v1.Deletion)(nil),       // 20: tamp.v1.Deletion
-	(*v1.LostChange)(nil),     // 21: tamp.v1.LostChange
-	(*v1.Token)(nil),          // 22: tamp.v1.Token
-	(*v1.Table)(nil),          // 23: tamp.v1.Table
-	(*v1.TableSalvage)(nil),   // 24: tamp.v1.TableSalvage
-	(*v1.EarlierUploads)(nil), // 25: tamp.v1.EarlierUploads
+	(*KeptSalvage)(nil),       // 14: tamp.wire.KeptSalvage
+	(*KeptList)(nil),          // 15: tamp.wire.KeptList
+	(*SalvageAnswer)(nil),     // 16: tamp.wire.SalvageAnswer
+	(*Earlier)(nil),           // 17: tamp.wire.Earlier
+	(*TokenRange)(nil),        // 18: tamp.wire.TokenRange
+	(*EarlierStep)(nil),       // 19: tamp.wire.EarlierStep
+	(*v1.Cells)(nil),          // 20: tamp.v1.Cells
+	(*v1.TableSpec)(nil),      // 21: tamp.v1.TableSpec
+	(*v1.Deletion)(nil),       // 22: tamp.v1.Deletion
+	(*v1.LostChange)(nil),     // 23: tamp.v1.LostChange
+	(*v1.Token)(nil),          // 24: tamp.v1.Token
+	(*v1.TableSalvage)(nil),   // 25: tamp.v1.TableSalvage
+	(*v1.Table)(nil),          // 26: tamp.v1.Table
+	(*v1.EarlierUploads)(nil), // 27: tamp.v1.EarlierUploads
 }
 var file_internal_wire_salvage_proto_depIdxs = []int32{
-	18, // 0: tamp.wire.Ingest.replaced:type_name -> tamp.v1.Cells
+	20, // 0: tamp.wire.Ingest.replaced:type_name -> tamp.v1.Cells
 	2,  // 1: tamp.wire.Unsettled.ingests:type_name -> tamp.wire.Ingest
 	4,  // 2: tamp.wire.Unsettled.links:type_name -> tamp.wire.IngestsOfLink
 	5,  // 3: tamp.wire.Unsettled.epochs:type_name -> tamp.wire.IngestsOfEpoch
 	7,  // 4: tamp.wire.KnownIngests.batches:type_name -> tamp.wire.IngestIds
 	9,  // 5: tamp.wire.Salvage.lists:type_name -> tamp.wire.LostIngests
-	19, // 6: tamp.wire.LostIngests.spec:type_name -> tamp.v1.TableSpec
+	21, // 6: tamp.wire.LostIngests.spec:type_name -> tamp.v1.TableSpec
 	2,  // 7: tamp.wire.LostIngests.ingests:type_name -> tamp.wire.Ingest
-	20, // 8: tamp.wire.LostIngests.removals:type_name -> tamp.v1.Deletion
+	22, // 8: tamp.wire.LostIngests.removals:type_name -> tamp.v1.Deletion
 	10, // 9: tamp.wire.Changes.lineage:type_name -> tamp.wire.Lineage
 	12, // 10: tamp.wire.Changes.unsettled:type_name -> tamp.wire.Change
-	21, // 11: tamp.wire.Changes.lost:type_name -> tamp.v1.LostChange
-	21, // 12: tamp.wire.Change.shown:type_name -> tamp.v1.LostChange
+	23, // 11: tamp.wire.Changes.lost:type_name -> tamp.v1.LostChange
+	23, // 12: tamp.wire.Change.shown:type_name -> tamp.v1.LostChange
 	0,  // 13: tamp.wire.SalvageStep.kind:type_name -> tamp.wire.SalvageStep.Kind
-	22, // 14: tamp.wire.SalvageStep.token:type_name -> tamp.v1.Token
-	9,  // 15: tamp.wire.SalvageAnswer.page:type_name -> tamp.wire.LostIngests
-	23, // 16: tamp.wire.SalvageAnswer.table:type_name -> tamp.v1.Table
-	24, // 17: tamp.wire.SalvageAnswer.did:type_name -> tamp.v1.TableSalvage
-	21, // 18: tamp.wire.SalvageAnswer.changes:type_name -> tamp.v1.LostChange
-	25, // 19: tamp.wire.Earlier.uploads:type_name -> tamp.v1.EarlierUploads
-	16, // 20: tamp.wire.Earlier.tokens:type_name -> tamp.wire.TokenRange
-	1,  // 21: tamp.wire.EarlierStep.kind:type_name -> tamp.wire.EarlierStep.Kind
-	25, // 22: tamp.wire.EarlierStep.uploads:type_name -> tamp.v1.EarlierUploads
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	24, // 14: tamp.wire.SalvageStep.token:type_name -> tamp.v1.Token
+	15, // 15: tamp.wire.KeptSalvage.lists:type_name -> tamp.wire.KeptList
+	23, // 16: tamp.wire.KeptSalvage.changes:type_name -> tamp.v1.LostChange
+	25, // 17: tamp.wire.KeptList.did:type_name -> tamp.v1.TableSalvage
+	9,  // 18: tamp.wire.SalvageAnswer.page:type_name -> tamp.wire.LostIngests
+	26, // 19: tamp.wire.SalvageAnswer.table:type_name -> tamp.v1.Table
+	25, // 20: tamp.wire.SalvageAnswer.did:type_name -> tamp.v1.TableSalvage
+	23, // 21: tamp.wire.SalvageAnswer.changes:type_name -> tamp.v1.LostChange
+	14, // 22: tamp.wire.SalvageAnswer.kept:type_name -> tamp.wire.KeptSalvage
+	27, // 23: tamp.wire.Earlier.uploads:type_name -> tamp.v1.EarlierUploads
+	18, // 24: tamp.wire.Earlier.tokens:type_name -> tamp.wire.TokenRange
+	1,  // 25: tamp.wire.EarlierStep.kind:type_name -> tamp.wire.EarlierStep.Kind
+	27, // 26: tamp.wire.EarlierStep.uploads:type_name -> tamp.v1.EarlierUploads
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_salvage_proto_init() }
@@ -1721,7 +1894,7 @@ func file_internal_wire_salvage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_salvage_proto_rawDesc), len(file_internal_wire_salvage_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

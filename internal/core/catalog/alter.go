@@ -34,6 +34,9 @@ func init() {
 
 // alterTable carries out all of a request or none.
 func (c *Catalog) alterTable(cmd *wire.Command, req *tampv1.AlterTableRequest) *wire.Outcome {
+	if resumed := c.resumeDropped(req); resumed != nil {
+		return resumed
+	}
 	t := c.Table(req.GetTable())
 	if t == nil {
 		return noTable(req.GetTable())

@@ -76,7 +76,9 @@ type Backup struct {
 	Epoch bool        `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Uses  *BackupUses `protobuf:"bytes,4,opt,name=uses,proto3" json:"uses,omitempty"`
 	// Where its states are in the store. It is opaque.
-	Record        []byte `protobuf:"bytes,5,opt,name=record,proto3" json:"record,omitempty"`
+	Record []byte `protobuf:"bytes,5,opt,name=record,proto3" json:"record,omitempty"`
+	// It names files that were given up in a recovery or a move. A table that has one of them cannot be read from it.
+	LacksFiles    bool `protobuf:"varint,770,opt,name=lacks_files,json=lacksFiles,proto3" json:"lacks_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -144,6 +146,13 @@ func (x *Backup) GetRecord() []byte {
 		return x.Record
 	}
 	return nil
+}
+
+func (x *Backup) GetLacksFiles() bool {
+	if x != nil {
+		return x.LacksFiles
+	}
+	return false
 }
 
 // What needs a backup's files. A backup with any use does not expire.
@@ -476,13 +485,15 @@ const file_proto_tamp_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"\x1aproto/tamp/v1/backup.proto\x12\atamp.v1\"/\n" +
 	"\x13CreateBackupRequest\x12\x18\n" +
-	"\arequest\x18\x01 \x01(\x06R\arequest\"\x8b\x01\n" +
+	"\arequest\x18\x01 \x01(\x06R\arequest\"\xad\x01\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\bR\bcomplete\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\bR\x05epoch\x12'\n" +
 	"\x04uses\x18\x04 \x01(\v2\x13.tamp.v1.BackupUsesR\x04uses\x12\x16\n" +
-	"\x06record\x18\x05 \x01(\fR\x06record\"r\n" +
+	"\x06record\x18\x05 \x01(\fR\x06record\x12 \n" +
+	"\vlacks_files\x18\x82\x06 \x01(\bR\n" +
+	"lacksFiles\"r\n" +
 	"\n" +
 	"BackupUses\x12\x1a\n" +
 	"\bexported\x18\x01 \x01(\bR\bexported\x12\x18\n" +

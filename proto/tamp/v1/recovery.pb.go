@@ -30,12 +30,16 @@ type TakeoverRequest struct {
 	// Go on in a store that the cluster has left, since the one that it went to is gone. What was done there is lost.
 	// With moved_to: the present store is left for good, and is told so.
 	OldStoreGone bool `protobuf:"varint,3,opt,name=old_store_gone,json=oldStoreGone,proto3" json:"old_store_gone,omitempty"`
-	// Go on though the store lacks files that the tables or the backups need.
+	// Go on though the store lacks files that the tables or the backups need. It is refused if the store that is being left still has any of them.
 	AllowMissing bool `protobuf:"varint,4,opt,name=allow_missing,json=allowMissing,proto3" json:"allow_missing,omitempty"`
 	// Go on from a history that lacks commits which had been saved to a store. No salvage brings those back.
 	GiveUpCommits bool `protobuf:"varint,5,opt,name=give_up_commits,json=giveUpCommits,proto3" json:"give_up_commits,omitempty"`
 	// Take only the shards of a clone or a restore that have yet to get their first state.
-	OnlyUnborn    bool `protobuf:"varint,290,opt,name=only_unborn,json=onlyUnborn,proto3" json:"only_unborn,omitempty"`
+	OnlyUnborn bool `protobuf:"varint,290,opt,name=only_unborn,json=onlyUnborn,proto3" json:"only_unborn,omitempty"`
+	// A random number that is the same in every try of one request. A retry then gets the report of a try whose answer was lost.
+	Request uint64 `protobuf:"fixed64,770,opt,name=request,proto3" json:"request,omitempty"`
+	// Change nothing, and give the report of each shard's last takeover. A shard keeps that for a day.
+	Last          bool `protobuf:"varint,771,opt,name=last,proto3" json:"last,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -108,6 +112,20 @@ func (x *TakeoverRequest) GetGiveUpCommits() bool {
 func (x *TakeoverRequest) GetOnlyUnborn() bool {
 	if x != nil {
 		return x.OnlyUnborn
+	}
+	return false
+}
+
+func (x *TakeoverRequest) GetRequest() uint64 {
+	if x != nil {
+		return x.Request
+	}
+	return 0
+}
+
+func (x *TakeoverRequest) GetLast() bool {
+	if x != nil {
+		return x.Last
 	}
 	return false
 }
@@ -189,7 +207,9 @@ type ShardTakeover struct {
 	// Objects in the chain's folder that are stray or damaged, and were passed over.
 	Faults []string `protobuf:"bytes,7,rep,name=faults,proto3" json:"faults,omitempty"`
 	// For a restore to a backup or a past time.
-	Undone        []*UndoneDeletions `protobuf:"bytes,350,rep,name=undone,proto3" json:"undone,omitempty"`
+	Undone []*UndoneDeletions `protobuf:"bytes,350,rep,name=undone,proto3" json:"undone,omitempty"`
+	// For such a restore too: the tables that do not come back, because they were exported and then dropped, so their importer may delete their files.
+	HandedOver    []string `protobuf:"bytes,770,rep,name=handed_over,json=handedOver,proto3" json:"handed_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -276,6 +296,13 @@ func (x *ShardTakeover) GetFaults() []string {
 func (x *ShardTakeover) GetUndone() []*UndoneDeletions {
 	if x != nil {
 		return x.Undone
+	}
+	return nil
+}
+
+func (x *ShardTakeover) GetHandedOver() []string {
+	if x != nil {
+		return x.HandedOver
 	}
 	return nil
 }
@@ -438,7 +465,9 @@ type CheckStoreRequest struct {
 	// By id, the versions of the tables that need no second look.
 	Checked map[uint64]uint64 `protobuf:"bytes,3,rep,name=checked,proto3" json:"checked,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Members set it for each other, to look only for the uploads that a salvage would need once the shard has adopted some state. It is opaque.
-	Adopting      []byte `protobuf:"bytes,4,opt,name=adopting,proto3,oneof" json:"adopting,omitempty"`
+	Adopting []byte `protobuf:"bytes,4,opt,name=adopting,proto3,oneof" json:"adopting,omitempty"`
+	// If this is not the shard's present store, look in that one for whatever this one lacks.
+	Compare       bool `protobuf:"varint,770,opt,name=compare,proto3" json:"compare,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -501,6 +530,13 @@ func (x *CheckStoreRequest) GetAdopting() []byte {
 	return nil
 }
 
+func (x *CheckStoreRequest) GetCompare() bool {
+	if x != nil {
+		return x.Compare
+	}
+	return false
+}
+
 // What a store has of the files that a shard's tables and backups need.
 type StoreCheck struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -512,8 +548,15 @@ type StoreCheck struct {
 	Checked map[uint64]uint64 `protobuf:"bytes,4,rep,name=checked,proto3" json:"checked,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The backups whose state the store lacks.
 	MissingBackups []string `protobuf:"bytes,5,rep,name=missing_backups,json=missingBackups,proto3" json:"missing_backups,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// How many of the missing files are in no table, and are needed only by backups.
+	MissingOfBackups uint64 `protobuf:"varint,770,opt,name=missing_of_backups,json=missingOfBackups,proto3" json:"missing_of_backups,omitempty"`
+	// For a comparison: how many of the missing files and backups the present store has, and the first few of them.
+	Copyable      uint64   `protobuf:"varint,771,opt,name=copyable,proto3" json:"copyable,omitempty"`
+	FirstCopyable []string `protobuf:"bytes,772,rep,name=first_copyable,json=firstCopyable,proto3" json:"first_copyable,omitempty"`
+	// For a comparison: the present store did not answer.
+	PresentStoreSilent bool `protobuf:"varint,773,opt,name=present_store_silent,json=presentStoreSilent,proto3" json:"present_store_silent,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StoreCheck) Reset() {
@@ -581,11 +624,39 @@ func (x *StoreCheck) GetMissingBackups() []string {
 	return nil
 }
 
+func (x *StoreCheck) GetMissingOfBackups() uint64 {
+	if x != nil {
+		return x.MissingOfBackups
+	}
+	return 0
+}
+
+func (x *StoreCheck) GetCopyable() uint64 {
+	if x != nil {
+		return x.Copyable
+	}
+	return 0
+}
+
+func (x *StoreCheck) GetFirstCopyable() []string {
+	if x != nil {
+		return x.FirstCopyable
+	}
+	return nil
+}
+
+func (x *StoreCheck) GetPresentStoreSilent() bool {
+	if x != nil {
+		return x.PresentStoreSilent
+	}
+	return false
+}
+
 var File_proto_tamp_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x1cproto/tamp/v1/recovery.proto\x12\atamp.v1\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x1cproto/tamp/v1/deletion.proto\"\xeb\x01\n" +
+	"\x1cproto/tamp/v1/recovery.proto\x12\atamp.v1\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x1cproto/tamp/v1/deletion.proto\"\x9b\x02\n" +
 	"\x0fTakeoverRequest\x12(\n" +
 	"\x10accept_data_loss\x18\x01 \x01(\bR\x0eacceptDataLoss\x12\x19\n" +
 	"\bmoved_to\x18\x02 \x01(\tR\amovedTo\x12$\n" +
@@ -593,11 +664,13 @@ const file_proto_tamp_v1_recovery_proto_rawDesc = "" +
 	"\rallow_missing\x18\x04 \x01(\bR\fallowMissing\x12&\n" +
 	"\x0fgive_up_commits\x18\x05 \x01(\bR\rgiveUpCommits\x12 \n" +
 	"\vonly_unborn\x18\xa2\x02 \x01(\bR\n" +
-	"onlyUnborn\"x\n" +
+	"onlyUnborn\x12\x19\n" +
+	"\arequest\x18\x82\x06 \x01(\x06R\arequest\x12\x13\n" +
+	"\x04last\x18\x83\x06 \x01(\bR\x04last\"x\n" +
 	"\x0eTakeoverReport\x12.\n" +
 	"\x06shards\x18\x01 \x03(\v2\x16.tamp.v1.ShardTakeoverR\x06shards\x12\x1c\n" +
 	"\tunreached\x18\x02 \x03(\rR\tunreached\x12\x18\n" +
-	"\awaiting\x18\x03 \x01(\tR\awaiting\"\x81\x02\n" +
+	"\awaiting\x18\x03 \x01(\tR\awaiting\"\xa3\x02\n" +
 	"\rShardTakeover\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06adopts\x18\x02 \x01(\bR\x06adopts\x12\x12\n" +
@@ -607,7 +680,9 @@ const file_proto_tamp_v1_recovery_proto_rawDesc = "" +
 	"headUnixMs\x12)\n" +
 	"\x05files\x18\x06 \x01(\v2\x13.tamp.v1.StoreCheckR\x05files\x12\x16\n" +
 	"\x06faults\x18\a \x03(\tR\x06faults\x121\n" +
-	"\x06undone\x18\xde\x02 \x03(\v2\x18.tamp.v1.UndoneDeletionsR\x06undone\"\xac\x01\n" +
+	"\x06undone\x18\xde\x02 \x03(\v2\x18.tamp.v1.UndoneDeletionsR\x06undone\x12 \n" +
+	"\vhanded_over\x18\x82\x06 \x03(\tR\n" +
+	"handedOver\"\xac\x01\n" +
 	"\x13CheckRestoreRequest\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x1c\n" +
@@ -619,23 +694,28 @@ const file_proto_tamp_v1_recovery_proto_rawDesc = "" +
 	"\x06shards\x18\x02 \x03(\v2\x16.tamp.v1.ShardTakeoverR\x06shards\x12\x16\n" +
 	"\x06tables\x18\x03 \x01(\x04R\x06tables\x12 \n" +
 	"\vcredentials\x18\x04 \x03(\tR\vcredentials\x12$\n" +
-	"\x05store\x18\x05 \x01(\v2\x0e.tamp.v1.StoreR\x05store\"\xfc\x01\n" +
+	"\x05store\x18\x05 \x01(\v2\x0e.tamp.v1.StoreR\x05store\"\x97\x02\n" +
 	"\x11CheckStoreRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12$\n" +
 	"\x05store\x18\x02 \x01(\v2\x0e.tamp.v1.StoreR\x05store\x12A\n" +
 	"\achecked\x18\x03 \x03(\v2'.tamp.v1.CheckStoreRequest.CheckedEntryR\achecked\x12\x1f\n" +
-	"\badopting\x18\x04 \x01(\fH\x00R\badopting\x88\x01\x01\x1a:\n" +
+	"\badopting\x18\x04 \x01(\fH\x00R\badopting\x88\x01\x01\x12\x19\n" +
+	"\acompare\x18\x82\x06 \x01(\bR\acompare\x1a:\n" +
 	"\fCheckedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\v\n" +
-	"\t_adopting\"\x82\x02\n" +
+	"\t_adopting\"\xa9\x03\n" +
 	"\n" +
 	"StoreCheck\x12\x14\n" +
 	"\x05files\x18\x01 \x01(\x04R\x05files\x12#\n" +
 	"\rmissing_files\x18\x02 \x01(\x04R\fmissingFiles\x12\x18\n" +
 	"\amissing\x18\x03 \x03(\tR\amissing\x12:\n" +
 	"\achecked\x18\x04 \x03(\v2 .tamp.v1.StoreCheck.CheckedEntryR\achecked\x12'\n" +
-	"\x0fmissing_backups\x18\x05 \x03(\tR\x0emissingBackups\x1a:\n" +
+	"\x0fmissing_backups\x18\x05 \x03(\tR\x0emissingBackups\x12-\n" +
+	"\x12missing_of_backups\x18\x82\x06 \x01(\x04R\x10missingOfBackups\x12\x1b\n" +
+	"\bcopyable\x18\x83\x06 \x01(\x04R\bcopyable\x12&\n" +
+	"\x0efirst_copyable\x18\x84\x06 \x03(\tR\rfirstCopyable\x121\n" +
+	"\x14present_store_silent\x18\x85\x06 \x01(\bR\x12presentStoreSilent\x1a:\n" +
 	"\fCheckedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B2Z0github.com/quarrystone/tamp/proto/tamp/v1;tampv1b\x06proto3"

@@ -5,6 +5,7 @@
 package tampv1
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -47,6 +48,26 @@ func (m *TakeoverRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Last {
+		i--
+		if m.Last {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.Request != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Request))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0x91
 	}
 	if m.OnlyUnborn {
 		i--
@@ -211,6 +232,17 @@ func (m *ShardTakeover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.HandedOver) > 0 {
+		for iNdEx := len(m.HandedOver) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.HandedOver[iNdEx])
+			copy(dAtA[i:], m.HandedOver[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HandedOver[iNdEx])))
+			i--
+			dAtA[i] = 0x30
+			i--
+			dAtA[i] = 0x92
+		}
 	}
 	if len(m.Undone) > 0 {
 		for iNdEx := len(m.Undone) - 1; iNdEx >= 0; iNdEx-- {
@@ -453,6 +485,18 @@ func (m *CheckStoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Compare {
+		i--
+		if m.Compare {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.Adopting != nil {
 		i -= len(m.Adopting)
 		copy(dAtA[i:], m.Adopting)
@@ -522,6 +566,43 @@ func (m *StoreCheck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PresentStoreSilent {
+		i--
+		if m.PresentStoreSilent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0xa8
+	}
+	if len(m.FirstCopyable) > 0 {
+		for iNdEx := len(m.FirstCopyable) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.FirstCopyable[iNdEx])
+			copy(dAtA[i:], m.FirstCopyable[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FirstCopyable[iNdEx])))
+			i--
+			dAtA[i] = 0x30
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
+	if m.Copyable != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Copyable))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.MissingOfBackups != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissingOfBackups))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0x90
 	}
 	if len(m.MissingBackups) > 0 {
 		for iNdEx := len(m.MissingBackups) - 1; iNdEx >= 0; iNdEx-- {
@@ -594,6 +675,12 @@ func (m *TakeoverRequest) SizeVT() (n int) {
 	if m.OnlyUnborn {
 		n += 3
 	}
+	if m.Request != 0 {
+		n += 10
+	}
+	if m.Last {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -661,6 +748,12 @@ func (m *ShardTakeover) SizeVT() (n int) {
 	if len(m.Undone) > 0 {
 		for _, e := range m.Undone {
 			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.HandedOver) > 0 {
+		for _, s := range m.HandedOver {
+			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -751,6 +844,9 @@ func (m *CheckStoreRequest) SizeVT() (n int) {
 		l = len(m.Adopting)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Compare {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -786,6 +882,21 @@ func (m *StoreCheck) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MissingOfBackups != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MissingOfBackups))
+	}
+	if m.Copyable != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Copyable))
+	}
+	if len(m.FirstCopyable) > 0 {
+		for _, s := range m.FirstCopyable {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.PresentStoreSilent {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -952,6 +1063,36 @@ func (m *TakeoverRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OnlyUnborn = bool(v != 0)
+		case 770:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Request", wireType)
+			}
+			m.Request = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Request = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 771:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Last", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Last = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1419,6 +1560,38 @@ func (m *ShardTakeover) UnmarshalVT(dAtA []byte) error {
 			if err := m.Undone[len(m.Undone)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 770:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandedOver", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HandedOver = append(m.HandedOver, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -2037,6 +2210,26 @@ func (m *CheckStoreRequest) UnmarshalVT(dAtA []byte) error {
 				m.Adopting = []byte{}
 			}
 			iNdEx = postIndex
+		case 770:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Compare", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Compare = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2289,6 +2482,96 @@ func (m *StoreCheck) UnmarshalVT(dAtA []byte) error {
 			}
 			m.MissingBackups = append(m.MissingBackups, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 770:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingOfBackups", wireType)
+			}
+			m.MissingOfBackups = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MissingOfBackups |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 771:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Copyable", wireType)
+			}
+			m.Copyable = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Copyable |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 772:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstCopyable", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FirstCopyable = append(m.FirstCopyable, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 773:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PresentStoreSilent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PresentStoreSilent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

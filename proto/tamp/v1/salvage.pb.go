@@ -36,7 +36,11 @@ type SalvageRequest struct {
 	// Go on in a table from which rows have been deleted since, although these may be among them.
 	UndoDeletions bool `protobuf:"varint,5,opt,name=undo_deletions,json=undoDeletions,proto3" json:"undo_deletions,omitempty"`
 	// An earlier try of this request may have been carried out, so the first obstacle may not be the one that its caller saw.
-	Repeated      bool `protobuf:"varint,6,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	Repeated bool `protobuf:"varint,6,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	// A random number that is the same in every try of one request. The report then covers the tries whose answers were lost too.
+	Request uint64 `protobuf:"fixed64,770,opt,name=request,proto3" json:"request,omitempty"`
+	// Change nothing, and report what the last salvage did in each shard. A shard keeps that for a day.
+	Last          bool `protobuf:"varint,771,opt,name=last,proto3" json:"last,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -113,6 +117,20 @@ func (x *SalvageRequest) GetRepeated() bool {
 	return false
 }
 
+func (x *SalvageRequest) GetRequest() uint64 {
+	if x != nil {
+		return x.Request
+	}
+	return 0
+}
+
+func (x *SalvageRequest) GetLast() bool {
+	if x != nil {
+		return x.Last
+	}
+	return false
+}
+
 type SalvageReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Those that had anything to salvage. One is there twice if two takeovers left out rows of it.
@@ -121,7 +139,9 @@ type SalvageReport struct {
 	Unlisted uint64 `protobuf:"varint,2,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
 	// The other changes that were left out, which no salvage repeats. Each table's are oldest first.
 	// One is named until it is repeated, or a request with give_up has left no ingest of its table.
-	Changes       []*LostChange `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty"`
+	Changes []*LostChange `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty"`
+	// The report covers every try of the request. A cluster whose upgrade is unfinished may not keep the reports of earlier tries.
+	OfAllTries    bool `protobuf:"varint,770,opt,name=of_all_tries,json=ofAllTries,proto3" json:"of_all_tries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -175,6 +195,13 @@ func (x *SalvageReport) GetChanges() []*LostChange {
 		return x.Changes
 	}
 	return nil
+}
+
+func (x *SalvageReport) GetOfAllTries() bool {
+	if x != nil {
+		return x.OfAllTries
+	}
+	return false
 }
 
 type LostChange struct {
@@ -437,7 +464,7 @@ var File_proto_tamp_v1_salvage_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_salvage_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/tamp/v1/salvage.proto\x12\atamp.v1\"\xc3\x01\n" +
+	"\x1bproto/tamp/v1/salvage.proto\x12\atamp.v1\"\xf3\x01\n" +
 	"\x0eSalvageRequest\x12\x1f\n" +
 	"\vtable_names\x18\x01 \x03(\tR\n" +
 	"tableNames\x12\x17\n" +
@@ -445,11 +472,15 @@ const file_proto_tamp_v1_salvage_proto_rawDesc = "" +
 	"\tas_newest\x18\x03 \x01(\bR\basNewest\x12\x17\n" +
 	"\agive_up\x18\x04 \x01(\bR\x06giveUp\x12%\n" +
 	"\x0eundo_deletions\x18\x05 \x01(\bR\rundoDeletions\x12\x1a\n" +
-	"\brepeated\x18\x06 \x01(\bR\brepeated\"\x89\x01\n" +
+	"\brepeated\x18\x06 \x01(\bR\brepeated\x12\x19\n" +
+	"\arequest\x18\x82\x06 \x01(\x06R\arequest\x12\x13\n" +
+	"\x04last\x18\x83\x06 \x01(\bR\x04last\"\xac\x01\n" +
 	"\rSalvageReport\x12-\n" +
 	"\x06tables\x18\x01 \x03(\v2\x15.tamp.v1.TableSalvageR\x06tables\x12\x1a\n" +
 	"\bunlisted\x18\x02 \x01(\x04R\bunlisted\x12-\n" +
-	"\achanges\x18\x03 \x03(\v2\x13.tamp.v1.LostChangeR\achanges\"D\n" +
+	"\achanges\x18\x03 \x03(\v2\x13.tamp.v1.LostChangeR\achanges\x12!\n" +
+	"\fof_all_tries\x18\x82\x06 \x01(\bR\n" +
+	"ofAllTries\"D\n" +
 	"\n" +
 	"LostChange\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12 \n" +

@@ -413,6 +413,8 @@ type Table struct {
 	Exported bool `protobuf:"varint,16,opt,name=exported,proto3" json:"exported,omitempty"`
 	// It was dropped after an export had ended, so a cluster that imported it may delete its files.
 	DroppedAfterExport bool `protobuf:"varint,460,opt,name=dropped_after_export,json=droppedAfterExport,proto3" json:"dropped_after_export,omitempty"`
+	// It has been dropped. Such a table is listed only to a request that asks for it.
+	Dropped bool `protobuf:"varint,770,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	// Ids may be given again after a restore or an override, which changes this.
 	Incarnation uint32 `protobuf:"fixed32,60,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Runs whose window cannot be a time in Unix seconds. Retention is refused while there are any.
@@ -642,6 +644,13 @@ func (x *Table) GetExported() bool {
 func (x *Table) GetDroppedAfterExport() bool {
 	if x != nil {
 		return x.DroppedAfterExport
+	}
+	return false
+}
+
+func (x *Table) GetDropped() bool {
+	if x != nil {
+		return x.Dropped
 	}
 	return false
 }
@@ -1457,7 +1466,7 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\x06schema\x18\x06 \x01(\tR\x06schema\x12\x1c\n" +
 	"\trestoring\x18x \x01(\tR\trestoring\x12+\n" +
 	"\aiceberg\x18\xc2\x03 \x01(\v2\x10.tamp.v1.IcebergR\aiceberg\x12:\n" +
-	"\fdownsampling\x18\x90\x03 \x01(\v2\x15.tamp.v1.DownsamplingR\fdownsampling\"\x84\v\n" +
+	"\fdownsampling\x18\x90\x03 \x01(\v2\x15.tamp.v1.DownsamplingR\fdownsampling\"\x9f\v\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x04spec\x18\x02 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\x18\n" +
@@ -1486,7 +1495,8 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\ajoining\x18\xac\x02 \x01(\v2\x10.tamp.v1.JoiningR\ajoining\x12G\n" +
 	"\x11downsampling_left\x18\x90\x03 \x01(\v2\x19.tamp.v1.DownsamplingLeftR\x10downsamplingLeft\x12\x1a\n" +
 	"\bexported\x18\x10 \x01(\bR\bexported\x121\n" +
-	"\x14dropped_after_export\x18\xcc\x03 \x01(\bR\x12droppedAfterExport\x12 \n" +
+	"\x14dropped_after_export\x18\xcc\x03 \x01(\bR\x12droppedAfterExport\x12\x19\n" +
+	"\adropped\x18\x82\x06 \x01(\bR\adropped\x12 \n" +
 	"\vincarnation\x18< \x01(\aR\vincarnation\x12!\n" +
 	"\funtimed_runs\x18F \x01(\x04R\vuntimedRuns\x12#\n" +
 	"\roverlaid_rows\x18G \x01(\x04R\foverlaidRows\x12#\n" +
