@@ -75,10 +75,12 @@ func (LeaseKind) EnumDescriptor() ([]byte, []int) {
 type RareResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Why the outputs are unsound, if they are.
-	Fault         string          `protobuf:"bytes,1,opt,name=fault,proto3" json:"fault,omitempty"`
-	Replaces      string          `protobuf:"bytes,2,opt,name=replaces,proto3" json:"replaces,omitempty"`
-	Replace       *v1.Replacement `protobuf:"bytes,3,opt,name=replace,proto3" json:"replace,omitempty"`
-	Unchanged     bool            `protobuf:"varint,4,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
+	Fault     string          `protobuf:"bytes,1,opt,name=fault,proto3" json:"fault,omitempty"`
+	Replaces  string          `protobuf:"bytes,2,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	Replace   *v1.Replacement `protobuf:"bytes,3,opt,name=replace,proto3" json:"replace,omitempty"`
+	Unchanged bool            `protobuf:"varint,4,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
+	// From level 5.
+	Columns       *NewColumns `protobuf:"bytes,720,opt,name=columns,proto3" json:"columns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -141,6 +143,76 @@ func (x *RareResult) GetUnchanged() bool {
 	return false
 }
 
+func (x *RareResult) GetColumns() *NewColumns {
+	if x != nil {
+		return x.Columns
+	}
+	return nil
+}
+
+// The columns that a Parquet table gets together with an ingest's files. The door has checked that they only extend the old ones.
+type NewColumns struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The rules.HashOfDeclaration of the spec that they extend.
+	Extends uint64 `protobuf:"fixed64,1,opt,name=extends,proto3" json:"extends,omitempty"`
+	// Those of the table's spec afterwards.
+	FormatOptions string `protobuf:"bytes,2,opt,name=format_options,json=formatOptions,proto3" json:"format_options,omitempty"`
+	Schema        string `protobuf:"bytes,3,opt,name=schema,proto3" json:"schema,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NewColumns) Reset() {
+	*x = NewColumns{}
+	mi := &file_internal_wire_lease_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NewColumns) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NewColumns) ProtoMessage() {}
+
+func (x *NewColumns) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_lease_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NewColumns.ProtoReflect.Descriptor instead.
+func (*NewColumns) Descriptor() ([]byte, []int) {
+	return file_internal_wire_lease_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *NewColumns) GetExtends() uint64 {
+	if x != nil {
+		return x.Extends
+	}
+	return 0
+}
+
+func (x *NewColumns) GetFormatOptions() string {
+	if x != nil {
+		return x.FormatOptions
+	}
+	return ""
+}
+
+func (x *NewColumns) GetSchema() string {
+	if x != nil {
+		return x.Schema
+	}
+	return ""
+}
+
 // Closes a lease or a block, unless its deadline has moved past the entry's time.
 type Expire struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -151,7 +223,7 @@ type Expire struct {
 
 func (x *Expire) Reset() {
 	*x = Expire{}
-	mi := &file_internal_wire_lease_proto_msgTypes[1]
+	mi := &file_internal_wire_lease_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -163,7 +235,7 @@ func (x *Expire) String() string {
 func (*Expire) ProtoMessage() {}
 
 func (x *Expire) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_lease_proto_msgTypes[1]
+	mi := &file_internal_wire_lease_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -176,7 +248,7 @@ func (x *Expire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expire.ProtoReflect.Descriptor instead.
 func (*Expire) Descriptor() ([]byte, []int) {
-	return file_internal_wire_lease_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_lease_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Expire) GetCounter() uint64 {
@@ -207,7 +279,7 @@ type SavedLease struct {
 
 func (x *SavedLease) Reset() {
 	*x = SavedLease{}
-	mi := &file_internal_wire_lease_proto_msgTypes[2]
+	mi := &file_internal_wire_lease_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -219,7 +291,7 @@ func (x *SavedLease) String() string {
 func (*SavedLease) ProtoMessage() {}
 
 func (x *SavedLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_lease_proto_msgTypes[2]
+	mi := &file_internal_wire_lease_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -232,7 +304,7 @@ func (x *SavedLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedLease.ProtoReflect.Descriptor instead.
 func (*SavedLease) Descriptor() ([]byte, []int) {
-	return file_internal_wire_lease_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_lease_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SavedLease) GetCounter() uint64 {
@@ -334,7 +406,7 @@ type SavedBlock struct {
 
 func (x *SavedBlock) Reset() {
 	*x = SavedBlock{}
-	mi := &file_internal_wire_lease_proto_msgTypes[3]
+	mi := &file_internal_wire_lease_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -346,7 +418,7 @@ func (x *SavedBlock) String() string {
 func (*SavedBlock) ProtoMessage() {}
 
 func (x *SavedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_lease_proto_msgTypes[3]
+	mi := &file_internal_wire_lease_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -359,7 +431,7 @@ func (x *SavedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedBlock.ProtoReflect.Descriptor instead.
 func (*SavedBlock) Descriptor() ([]byte, []int) {
-	return file_internal_wire_lease_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_lease_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SavedBlock) GetCounter() uint64 {
@@ -418,7 +490,7 @@ type SavedVerdicts struct {
 
 func (x *SavedVerdicts) Reset() {
 	*x = SavedVerdicts{}
-	mi := &file_internal_wire_lease_proto_msgTypes[4]
+	mi := &file_internal_wire_lease_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -430,7 +502,7 @@ func (x *SavedVerdicts) String() string {
 func (*SavedVerdicts) ProtoMessage() {}
 
 func (x *SavedVerdicts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_lease_proto_msgTypes[4]
+	mi := &file_internal_wire_lease_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -443,7 +515,7 @@ func (x *SavedVerdicts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedVerdicts.ProtoReflect.Descriptor instead.
 func (*SavedVerdicts) Descriptor() ([]byte, []int) {
-	return file_internal_wire_lease_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_lease_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SavedVerdicts) GetNumber() uint64 {
@@ -478,13 +550,19 @@ var File_internal_wire_lease_proto protoreflect.FileDescriptor
 
 const file_internal_wire_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/lease.proto\x12\ttamp.wire\x1a\x19proto/tamp/v1/lease.proto\"\x8c\x01\n" +
+	"\x19internal/wire/lease.proto\x12\ttamp.wire\x1a\x19proto/tamp/v1/lease.proto\"\xbe\x01\n" +
 	"\n" +
 	"RareResult\x12\x14\n" +
 	"\x05fault\x18\x01 \x01(\tR\x05fault\x12\x1a\n" +
 	"\breplaces\x18\x02 \x01(\tR\breplaces\x12.\n" +
 	"\areplace\x18\x03 \x01(\v2\x14.tamp.v1.ReplacementR\areplace\x12\x1c\n" +
-	"\tunchanged\x18\x04 \x01(\bR\tunchanged\"\"\n" +
+	"\tunchanged\x18\x04 \x01(\bR\tunchanged\x120\n" +
+	"\acolumns\x18\xd0\x05 \x01(\v2\x15.tamp.wire.NewColumnsR\acolumns\"e\n" +
+	"\n" +
+	"NewColumns\x12\x18\n" +
+	"\aextends\x18\x01 \x01(\x06R\aextends\x12%\n" +
+	"\x0eformat_options\x18\x02 \x01(\tR\rformatOptions\x12\x16\n" +
+	"\x06schema\x18\x03 \x01(\tR\x06schema\"\"\n" +
 	"\x06Expire\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\"\xd5\x02\n" +
 	"\n" +
@@ -538,24 +616,26 @@ func file_internal_wire_lease_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_lease_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_wire_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_wire_lease_proto_goTypes = []any{
 	(LeaseKind)(0),         // 0: tamp.wire.LeaseKind
 	(*RareResult)(nil),     // 1: tamp.wire.RareResult
-	(*Expire)(nil),         // 2: tamp.wire.Expire
-	(*SavedLease)(nil),     // 3: tamp.wire.SavedLease
-	(*SavedBlock)(nil),     // 4: tamp.wire.SavedBlock
-	(*SavedVerdicts)(nil),  // 5: tamp.wire.SavedVerdicts
-	(*v1.Replacement)(nil), // 6: tamp.v1.Replacement
+	(*NewColumns)(nil),     // 2: tamp.wire.NewColumns
+	(*Expire)(nil),         // 3: tamp.wire.Expire
+	(*SavedLease)(nil),     // 4: tamp.wire.SavedLease
+	(*SavedBlock)(nil),     // 5: tamp.wire.SavedBlock
+	(*SavedVerdicts)(nil),  // 6: tamp.wire.SavedVerdicts
+	(*v1.Replacement)(nil), // 7: tamp.v1.Replacement
 }
 var file_internal_wire_lease_proto_depIdxs = []int32{
-	6, // 0: tamp.wire.RareResult.replace:type_name -> tamp.v1.Replacement
-	0, // 1: tamp.wire.SavedLease.kind:type_name -> tamp.wire.LeaseKind
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	7, // 0: tamp.wire.RareResult.replace:type_name -> tamp.v1.Replacement
+	2, // 1: tamp.wire.RareResult.columns:type_name -> tamp.wire.NewColumns
+	0, // 2: tamp.wire.SavedLease.kind:type_name -> tamp.wire.LeaseKind
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_lease_proto_init() }
@@ -569,7 +649,7 @@ func file_internal_wire_lease_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_lease_proto_rawDesc), len(file_internal_wire_lease_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

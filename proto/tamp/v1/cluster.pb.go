@@ -297,8 +297,11 @@ type Settings struct {
 	StoreMove *StoreMove `protobuf:"bytes,241,opt,name=store_move,json=storeMove,proto3" json:"store_move,omitempty"`
 	// While it is true, the balancer starts no move. Configure leaves it as it is unless it is set.
 	BalancerPaused *bool `protobuf:"varint,150,opt,name=balancer_paused,json=balancerPaused,proto3,oneof" json:"balancer_paused,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The cluster has the safe defaults: a worker's result must name its inputs, and every table that is imported or restored gets
+	// TableSpec.safe_defaults. A new cluster starts so. An upgraded one is changed over by "tamp upgrade defaults", and cannot change back.
+	SafeDefaults  bool `protobuf:"varint,720,opt,name=safe_defaults,json=safeDefaults,proto3" json:"safe_defaults,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -432,6 +435,13 @@ func (x *Settings) GetStoreMove() *StoreMove {
 func (x *Settings) GetBalancerPaused() bool {
 	if x != nil && x.BalancerPaused != nil {
 		return *x.BalancerPaused
+	}
+	return false
+}
+
+func (x *Settings) GetSafeDefaults() bool {
+	if x != nil {
+		return x.SafeDefaults
 	}
 	return false
 }
@@ -2674,7 +2684,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"encryption\x18d \x01(\tR\n" +
 	"encryption\x12%\n" +
-	"\x0eencryption_key\x18e \x01(\tR\rencryptionKey\"\xd0\x04\n" +
+	"\x0eencryption_key\x18e \x01(\tR\rencryptionKey\"\xf6\x04\n" +
 	"\bSettings\x12\x19\n" +
 	"\blease_ms\x18\x01 \x01(\x04R\aleaseMs\x12&\n" +
 	"\x0fdelete_delay_ms\x18\x02 \x01(\x04R\rdeleteDelayMs\x12*\n" +
@@ -2693,7 +2703,8 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"storeFence\x122\n" +
 	"\n" +
 	"store_move\x18\xf1\x01 \x01(\v2\x12.tamp.v1.StoreMoveR\tstoreMove\x12-\n" +
-	"\x0fbalancer_paused\x18\x96\x01 \x01(\bH\x00R\x0ebalancerPaused\x88\x01\x01B\x12\n" +
+	"\x0fbalancer_paused\x18\x96\x01 \x01(\bH\x00R\x0ebalancerPaused\x88\x01\x01\x12$\n" +
+	"\rsafe_defaults\x18\xd0\x05 \x01(\bR\fsafeDefaultsB\x12\n" +
 	"\x10_balancer_pausedJ\x04\bd\x10g\"r\n" +
 	"\tStoreMove\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12$\n" +

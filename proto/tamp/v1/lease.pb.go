@@ -1084,13 +1084,19 @@ type CommitRequest struct {
 	Replaces string `protobuf:"bytes,6,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	// Optional, for an ingest: cells whose rows go in the same version in which its runs come.
 	Replace *Replacement `protobuf:"bytes,7,opt,name=replace,proto3" json:"replace,omitempty"`
-	// Optional, for an attempt: the sum, over the files that the worker was given, of 2^32 and the CRC32C of the path.
-	// If they were not the job's inputs, as by a fault in memory, the result is invalid.
+	// For an attempt: the sum, over the files that the worker was given, of 2^32 and the CRC32C of the path.
+	// If they were not the job's inputs, as by a fault in memory, the result is invalid. So is a result without
+	// this hash, in a cluster that has the safe defaults.
 	// For an ingest with a producer and no digests, outside Parquet: any hash but a CRC of its files' bytes and cells.
 	// A replay is a duplicate only if it gives the same.
 	InputsHash uint64 `protobuf:"fixed64,8,opt,name=inputs_hash,json=inputsHash,proto3" json:"inputs_hash,omitempty"`
 	// Optional, in place of runs and drops: no row passes any of the job's deletes, so its inputs stay.
-	Unchanged     bool `protobuf:"varint,9,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
+	Unchanged bool `protobuf:"varint,9,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
+	// Optional, for an ingest into a Parquet table: the new columns and wider types that its files need. The table gets them
+	// together with the files, so a commit that is refused leaves no column. Give the request of a dry run of DeclareSchema
+	// whose answer had declare_at_commit, with the lease's table as its spec. If another writer has meanwhile changed the
+	// table's columns in another way, the commit is late: write the files again under a new lease.
+	Declare       *DeclareSchemaRequest `protobuf:"bytes,720,opt,name=declare,proto3" json:"declare,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1188,6 +1194,13 @@ func (x *CommitRequest) GetUnchanged() bool {
 	return false
 }
 
+func (x *CommitRequest) GetDeclare() *DeclareSchemaRequest {
+	if x != nil {
+		return x.Declare
+	}
+	return nil
+}
+
 // Some cells, as a writer read them in one listing without a key filter. A commit with this succeeds only if
 // no cell in the range was written to since. Merges do not count as writes.
 type Replacement struct {
@@ -1203,7 +1216,13 @@ type Replacement struct {
 	Version *uint64 `protobuf:"varint,5,opt,name=version,proto3,oneof" json:"version,omitempty"`
 	// The writer has made sure that each key of its runs is in the cell that it was read from. Without this, a result for
 	// a newest-wins table is invalid if it has a run for one cell, and has read another.
-	KeysStay      bool `protobuf:"varint,6,opt,name=keys_stay,json=keysStay,proto3" json:"keys_stay,omitempty"`
+	KeysStay bool `protobuf:"varint,6,opt,name=keys_stay,json=keysStay,proto3" json:"keys_stay,omitempty"`
+	// The writer agrees that the cells will have fewer rows than before, as in a roll-up or an erasure. Without this, such a
+	// result is invalid, so that a writer which has lost part of its rows cannot erase them.
+	RemoveRows bool `protobuf:"varint,720,opt,name=remove_rows,json=removeRows,proto3" json:"remove_rows,omitempty"`
+	// Optional, in a newest-wins table: how many rows the read gave. Without it, the new rows are compared with all that
+	// the cells' files hold, which includes overwritten rows that no merge has discarded yet.
+	RowsRead      *uint64 `protobuf:"varint,721,opt,name=rows_read,json=rowsRead,proto3,oneof" json:"rows_read,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1278,6 +1297,20 @@ func (x *Replacement) GetKeysStay() bool {
 		return x.KeysStay
 	}
 	return false
+}
+
+func (x *Replacement) GetRemoveRows() bool {
+	if x != nil {
+		return x.RemoveRows
+	}
+	return false
+}
+
+func (x *Replacement) GetRowsRead() uint64 {
+	if x != nil && x.RowsRead != nil {
+		return *x.RowsRead
+	}
+	return 0
 }
 
 type CellVersion struct {
@@ -1591,7 +1624,7 @@ var File_proto_tamp_v1_lease_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x19proto/tamp/v1/lease.proto\x12\atamp.v1\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x1bproto/tamp/v1/rewrite.proto\x1a\x19proto/tamp/v1/table.proto\"\x90\x01\n" +
+	"\x19proto/tamp/v1/lease.proto\x12\atamp.v1\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x1bproto/tamp/v1/rewrite.proto\x1a\x1aproto/tamp/v1/schema.proto\x1a\x19proto/tamp/v1/table.proto\"\x90\x01\n" +
 	"\x05Token\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\aR\vincarnation\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x18\n" +
@@ -1657,7 +1690,7 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\adeleted\x18\x05 \x01(\x04R\adeleted\x12\x16\n" +
 	"\x06folded\x18\x06 \x01(\x04R\x06folded\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12#\n" +
-	"\rcolumn_digest\x18\x04 \x01(\x06R\fcolumnDigest\"\xc0\x02\n" +
+	"\rcolumn_digest\x18\x04 \x01(\x06R\fcolumnDigest\"\xfa\x02\n" +
 	"\rCommitRequest\x12$\n" +
 	"\x05token\x18\x01 \x01(\v2\x0e.tamp.v1.TokenR\x05token\x12 \n" +
 	"\x04runs\x18\x02 \x03(\v2\f.tamp.v1.RunR\x04runs\x12$\n" +
@@ -1668,16 +1701,22 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\areplace\x18\a \x01(\v2\x14.tamp.v1.ReplacementR\areplace\x12\x1f\n" +
 	"\vinputs_hash\x18\b \x01(\x06R\n" +
 	"inputsHash\x12\x1c\n" +
-	"\tunchanged\x18\t \x01(\bR\tunchanged\"\xe2\x01\n" +
+	"\tunchanged\x18\t \x01(\bR\tunchanged\x128\n" +
+	"\adeclare\x18\xd0\x05 \x01(\v2\x1d.tamp.v1.DeclareSchemaRequestR\adeclare\"\xb5\x02\n" +
 	"\vReplacement\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\x04R\atableId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\aR\vincarnation\x12$\n" +
 	"\x05cells\x18\x03 \x01(\v2\x0e.tamp.v1.CellsR\x05cells\x12(\n" +
 	"\x04read\x18\x04 \x03(\v2\x14.tamp.v1.CellVersionR\x04read\x12\x1d\n" +
 	"\aversion\x18\x05 \x01(\x04H\x00R\aversion\x88\x01\x01\x12\x1b\n" +
-	"\tkeys_stay\x18\x06 \x01(\bR\bkeysStayB\n" +
+	"\tkeys_stay\x18\x06 \x01(\bR\bkeysStay\x12 \n" +
+	"\vremove_rows\x18\xd0\x05 \x01(\bR\n" +
+	"removeRows\x12!\n" +
+	"\trows_read\x18\xd1\x05 \x01(\x04H\x01R\browsRead\x88\x01\x01B\n" +
 	"\n" +
-	"\b_version\"]\n" +
+	"\b_versionB\f\n" +
+	"\n" +
+	"_rows_read\"]\n" +
 	"\vCellVersion\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x16\n" +
 	"\x06window\x18\x02 \x01(\x03R\x06window\x12\x18\n" +
@@ -1748,30 +1787,31 @@ func file_proto_tamp_v1_lease_proto_rawDescGZIP() []byte {
 var file_proto_tamp_v1_lease_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_proto_tamp_v1_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_proto_tamp_v1_lease_proto_goTypes = []any{
-	(ReleaseCause)(0),          // 0: tamp.v1.ReleaseCause
-	(VerdictKind)(0),           // 1: tamp.v1.VerdictKind
-	(RefusalCode)(0),           // 2: tamp.v1.RefusalCode
-	(*Token)(nil),              // 3: tamp.v1.Token
-	(*Lease)(nil),              // 4: tamp.v1.Lease
-	(*Job)(nil),                // 5: tamp.v1.Job
-	(*BeginIngestRequest)(nil), // 6: tamp.v1.BeginIngestRequest
-	(*TakeBlockRequest)(nil),   // 7: tamp.v1.TakeBlockRequest
-	(*PinRequest)(nil),         // 8: tamp.v1.PinRequest
-	(*PollRequest)(nil),        // 9: tamp.v1.PollRequest
-	(*DeclineRequest)(nil),     // 10: tamp.v1.DeclineRequest
-	(*RenewRequest)(nil),       // 11: tamp.v1.RenewRequest
-	(*Drops)(nil),              // 12: tamp.v1.Drops
-	(*CommitRequest)(nil),      // 13: tamp.v1.CommitRequest
-	(*Replacement)(nil),        // 14: tamp.v1.Replacement
-	(*CellVersion)(nil),        // 15: tamp.v1.CellVersion
-	(*ReleaseRequest)(nil),     // 16: tamp.v1.ReleaseRequest
-	(*Verdict)(nil),            // 17: tamp.v1.Verdict
-	(*Refusal)(nil),            // 18: tamp.v1.Refusal
-	(*TableSpec)(nil),          // 19: tamp.v1.TableSpec
-	(*Store)(nil),              // 20: tamp.v1.Store
-	(*Run)(nil),                // 21: tamp.v1.Run
-	(*Rewrite)(nil),            // 22: tamp.v1.Rewrite
-	(*Cells)(nil),              // 23: tamp.v1.Cells
+	(ReleaseCause)(0),            // 0: tamp.v1.ReleaseCause
+	(VerdictKind)(0),             // 1: tamp.v1.VerdictKind
+	(RefusalCode)(0),             // 2: tamp.v1.RefusalCode
+	(*Token)(nil),                // 3: tamp.v1.Token
+	(*Lease)(nil),                // 4: tamp.v1.Lease
+	(*Job)(nil),                  // 5: tamp.v1.Job
+	(*BeginIngestRequest)(nil),   // 6: tamp.v1.BeginIngestRequest
+	(*TakeBlockRequest)(nil),     // 7: tamp.v1.TakeBlockRequest
+	(*PinRequest)(nil),           // 8: tamp.v1.PinRequest
+	(*PollRequest)(nil),          // 9: tamp.v1.PollRequest
+	(*DeclineRequest)(nil),       // 10: tamp.v1.DeclineRequest
+	(*RenewRequest)(nil),         // 11: tamp.v1.RenewRequest
+	(*Drops)(nil),                // 12: tamp.v1.Drops
+	(*CommitRequest)(nil),        // 13: tamp.v1.CommitRequest
+	(*Replacement)(nil),          // 14: tamp.v1.Replacement
+	(*CellVersion)(nil),          // 15: tamp.v1.CellVersion
+	(*ReleaseRequest)(nil),       // 16: tamp.v1.ReleaseRequest
+	(*Verdict)(nil),              // 17: tamp.v1.Verdict
+	(*Refusal)(nil),              // 18: tamp.v1.Refusal
+	(*TableSpec)(nil),            // 19: tamp.v1.TableSpec
+	(*Store)(nil),                // 20: tamp.v1.Store
+	(*Run)(nil),                  // 21: tamp.v1.Run
+	(*Rewrite)(nil),              // 22: tamp.v1.Rewrite
+	(*DeclareSchemaRequest)(nil), // 23: tamp.v1.DeclareSchemaRequest
+	(*Cells)(nil),                // 24: tamp.v1.Cells
 }
 var file_proto_tamp_v1_lease_proto_depIdxs = []int32{
 	3,  // 0: tamp.v1.Lease.token:type_name -> tamp.v1.Token
@@ -1785,17 +1825,18 @@ var file_proto_tamp_v1_lease_proto_depIdxs = []int32{
 	21, // 8: tamp.v1.CommitRequest.runs:type_name -> tamp.v1.Run
 	12, // 9: tamp.v1.CommitRequest.drops:type_name -> tamp.v1.Drops
 	14, // 10: tamp.v1.CommitRequest.replace:type_name -> tamp.v1.Replacement
-	23, // 11: tamp.v1.Replacement.cells:type_name -> tamp.v1.Cells
-	15, // 12: tamp.v1.Replacement.read:type_name -> tamp.v1.CellVersion
-	3,  // 13: tamp.v1.ReleaseRequest.token:type_name -> tamp.v1.Token
-	0,  // 14: tamp.v1.ReleaseRequest.cause:type_name -> tamp.v1.ReleaseCause
-	1,  // 15: tamp.v1.Verdict.kind:type_name -> tamp.v1.VerdictKind
-	2,  // 16: tamp.v1.Refusal.code:type_name -> tamp.v1.RefusalCode
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	23, // 11: tamp.v1.CommitRequest.declare:type_name -> tamp.v1.DeclareSchemaRequest
+	24, // 12: tamp.v1.Replacement.cells:type_name -> tamp.v1.Cells
+	15, // 13: tamp.v1.Replacement.read:type_name -> tamp.v1.CellVersion
+	3,  // 14: tamp.v1.ReleaseRequest.token:type_name -> tamp.v1.Token
+	0,  // 15: tamp.v1.ReleaseRequest.cause:type_name -> tamp.v1.ReleaseCause
+	1,  // 16: tamp.v1.Verdict.kind:type_name -> tamp.v1.VerdictKind
+	2,  // 17: tamp.v1.Refusal.code:type_name -> tamp.v1.RefusalCode
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_lease_proto_init() }
@@ -1805,6 +1846,7 @@ func file_proto_tamp_v1_lease_proto_init() {
 	}
 	file_proto_tamp_v1_cluster_proto_init()
 	file_proto_tamp_v1_rewrite_proto_init()
+	file_proto_tamp_v1_schema_proto_init()
 	file_proto_tamp_v1_table_proto_init()
 	file_proto_tamp_v1_lease_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}

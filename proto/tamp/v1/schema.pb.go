@@ -253,9 +253,11 @@ type TableSchema struct {
 	DecimalsAsIntegers bool `protobuf:"varint,6,opt,name=decimals_as_integers,json=decimalsAsIntegers,proto3" json:"decimals_as_integers,omitempty"`
 	Int96              bool `protobuf:"varint,7,opt,name=int96,proto3" json:"int96,omitempty"`
 	// All the columns whose bounds a file should record.
-	Bounded       []string `protobuf:"bytes,400,rep,name=bounded,proto3" json:"bounded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Bounded []string `protobuf:"bytes,400,rep,name=bounded,proto3" json:"bounded,omitempty"`
+	// In a dry run: the cluster takes this request as CommitRequest.declare. It does once an upgrade to level 5 is finished.
+	DeclareAtCommit bool `protobuf:"varint,720,opt,name=declare_at_commit,json=declareAtCommit,proto3" json:"declare_at_commit,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TableSchema) Reset() {
@@ -344,6 +346,13 @@ func (x *TableSchema) GetBounded() []string {
 	return nil
 }
 
+func (x *TableSchema) GetDeclareAtCommit() bool {
+	if x != nil {
+		return x.DeclareAtCommit
+	}
+	return false
+}
+
 var File_proto_tamp_v1_schema_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_schema_proto_rawDesc = "" +
@@ -364,7 +373,7 @@ const file_proto_tamp_v1_schema_proto_rawDesc = "" +
 	"\vmixes_int96\x18\x9a\x03 \x01(\bR\n" +
 	"mixesInt96\"#\n" +
 	"\vColumnNames\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"\x84\x02\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\xb1\x02\n" +
 	"\vTableSchema\x12\x16\n" +
 	"\x06misfit\x18\x01 \x01(\tR\x06misfit\x12!\n" +
 	"\farrow_schema\x18\x02 \x01(\fR\varrowSchema\x12\x18\n" +
@@ -373,7 +382,8 @@ const file_proto_tamp_v1_schema_proto_rawDesc = "" +
 	"\x06schema\x18\x05 \x01(\tR\x06schema\x120\n" +
 	"\x14decimals_as_integers\x18\x06 \x01(\bR\x12decimalsAsIntegers\x12\x14\n" +
 	"\x05int96\x18\a \x01(\bR\x05int96\x12\x19\n" +
-	"\abounded\x18\x90\x03 \x03(\tR\aboundedB2Z0github.com/quarrystone/tamp/proto/tamp/v1;tampv1b\x06proto3"
+	"\abounded\x18\x90\x03 \x03(\tR\abounded\x12+\n" +
+	"\x11declare_at_commit\x18\xd0\x05 \x01(\bR\x0fdeclareAtCommitB2Z0github.com/quarrystone/tamp/proto/tamp/v1;tampv1b\x06proto3"
 
 var (
 	file_proto_tamp_v1_schema_proto_rawDescOnce sync.Once

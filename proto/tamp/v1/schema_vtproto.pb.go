@@ -255,6 +255,18 @@ func (m *TableSchema) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeclareAtCommit {
+		i--
+		if m.DeclareAtCommit {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2d
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.Bounded) > 0 {
 		for iNdEx := len(m.Bounded) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Bounded[iNdEx])
@@ -441,6 +453,9 @@ func (m *TableSchema) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.DeclareAtCommit {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1199,6 +1214,26 @@ func (m *TableSchema) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Bounded = append(m.Bounded, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 720:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeclareAtCommit", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DeclareAtCommit = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

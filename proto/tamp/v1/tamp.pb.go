@@ -1211,8 +1211,10 @@ type AlterTableRequest struct {
 	Downsampling *Downsampling `protobuf:"bytes,400,opt,name=downsampling,proto3" json:"downsampling,omitempty"`
 	// Lets the deletions of rows that a recovery has paused go on. It needs the id and the revision.
 	ResumeDeletions bool `protobuf:"varint,350,opt,name=resume_deletions,json=resumeDeletions,proto3" json:"resume_deletions,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Gives the table TableSpec.safe_defaults. That cannot be undone.
+	SafeDefaults  bool `protobuf:"varint,720,opt,name=safe_defaults,json=safeDefaults,proto3" json:"safe_defaults,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AlterTableRequest) Reset() {
@@ -1381,6 +1383,13 @@ func (x *AlterTableRequest) GetDownsampling() *Downsampling {
 func (x *AlterTableRequest) GetResumeDeletions() bool {
 	if x != nil {
 		return x.ResumeDeletions
+	}
+	return false
+}
+
+func (x *AlterTableRequest) GetSafeDefaults() bool {
+	if x != nil {
+		return x.SafeDefaults
 	}
 	return false
 }
@@ -2639,7 +2648,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"dropped_id\x18\x02 \x01(\x04H\x00R\tdroppedId\x88\x01\x01\x12\x1f\n" +
 	"\vimport_name\x18\x03 \x01(\tR\n" +
 	"importNameB\r\n" +
-	"\v_dropped_id\"\xf2\x06\n" +
+	"\v_dropped_id\"\x98\a\n" +
 	"\x11AlterTableRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12'\n" +
 	"\x06policy\x18\x02 \x01(\v2\x0f.tamp.v1.PolicyR\x06policy\x12*\n" +
@@ -2661,7 +2670,8 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\brestored\x18x \x01(\bR\brestored\x12+\n" +
 	"\ajoining\x18\xac\x02 \x01(\v2\x10.tamp.v1.JoiningR\ajoining\x12:\n" +
 	"\fdownsampling\x18\x90\x03 \x01(\v2\x15.tamp.v1.DownsamplingR\fdownsampling\x12*\n" +
-	"\x10resume_deletions\x18\xde\x02 \x01(\bR\x0fresumeDeletionsB\x11\n" +
+	"\x10resume_deletions\x18\xde\x02 \x01(\bR\x0fresumeDeletions\x12$\n" +
+	"\rsafe_defaults\x18\xd0\x05 \x01(\bR\fsafeDefaultsB\x11\n" +
 	"\x0f_merging_pausedB\x12\n" +
 	"\x10_deleting_pausedB\x12\n" +
 	"\x10_checked_versionB\v\n" +
