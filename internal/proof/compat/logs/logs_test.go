@@ -2,51 +2,57 @@ package logs
 
 import (
 	"archive/tar"
-	"bytes"
-	"encoding/binary"
 	"errors"
-	"flag"
-	"fmt"
 	"io"
 	"os"
-	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
-
-	"github.com/quarrystone/tamp/internal/core/catalog"
-	"github.com/quarrystone/tamp/internal/wire"
 )
 
-var folder = flag.String("logs", "", "replay the logs in this folder instead")
-
-func TestAReleasesLogsReplayToItsStates(t *testing.T) {
-	logs := 0
-	eachLog(t, func(name string, log []byte) {
-		if logs++; t.Failed() && *folder == "" {
-			return
-		}
-		if err := replay(log); err != nil {
-			t.Errorf("%s: %v", name, err)
-		}
-	})
-	if logs == 0 {
-		t.Error("there is no log")
+func TestAReleasesLogsReplayToItsStatesAndAnswers(t *testing.T) {
+	for archive, hasAnswers := range map[string]bool{"level3.tar.zst": false, "level4.tar.zst": true} {
+		t.Run(archive, func(t *testing.T) {
+			t.Parallel()
+			var fields Fields
+			var log []byte
+			logs, answered, failed := 0, 0, 0
+			eachFile(t, archive, func(name string, data []byte) {
+				var err error
+				switch {
+				case name == FieldsFile:
+					fields = DecodeFields(data)
+				case strings.HasSuffix(name, AnswersSuffix):
+					answered++
+					err = compareAnswers(log, fields, data)
+				default:
+					log, logs = data, logs+1
+					_, err = Follow(log)
+				}
+				if err != nil {
+					if failed++; failed <= 3 {
+						t.Errorf("%s: %v", name, err)
+					}
+				}
+			})
+			if failed > 0 || logs == 0 || hasAnswers && answered != logs {
+				t.Errorf("%d files differ, of %d logs and %d lists of answers", failed, logs, answered)
+			}
+		})
 	}
 }
 
-func eachLog(t *testing.T, each func(name string, log []byte)) {
-	if *folder != "" {
-		files, err := os.ReadDir(*folder)
-		must(t, err)
-		for _, f := range files {
-			log, err := os.ReadFile(filepath.Join(*folder, f.Name()))
-			must(t, err)
-			each(f.Name(), log)
-		}
-		return
+func compareAnswers(log []byte, fields Fields, recorded []byte) error {
+	answers, err := Lead(log, fields)
+	if err != nil {
+		return err
 	}
-	file, err := os.Open("level3.tar.zst")
+	return answers.Compare(recorded)
+}
+
+func eachFile(t *testing.T, path string, each func(name string, data []byte)) {
+	file, err := os.Open(path)
 	must(t, err)
 	defer file.Close()
 	inflated, err := zstd.NewReader(file)
@@ -58,55 +64,10 @@ func eachLog(t *testing.T, each func(name string, log []byte)) {
 			return
 		}
 		must(t, err)
-		log, err := io.ReadAll(archive)
+		data, err := io.ReadAll(archive)
 		must(t, err)
-		each(header.Name, log)
+		each(header.Name, data)
 	}
-}
-
-func replay(log []byte) (err error) {
-	var c *catalog.Catalog
-	number := 0
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("item %d: %v", number, cause)
-		}
-	}()
-	for ; len(log) > 0; number++ {
-		size, n := binary.Uvarint(log)
-		item, rest := log[n:][:size], log[n:][size:]
-		if log = rest[8:]; number == 0 {
-			c, err = catalog.Load(bytes.NewReader(item))
-		} else {
-			err = apply(c, item)
-		}
-		if err != nil {
-			return fmt.Errorf("item %d: %w", number, err)
-		}
-		if c.Digest() != binary.LittleEndian.Uint64(rest) {
-			return fmt.Errorf("item %d leads to another state, so a new rule lacks its level: %s", number, describe(item, number == 0))
-		}
-	}
-	return nil
-}
-
-func apply(c *catalog.Catalog, data []byte) error {
-	entry, err := wire.ReadEntry(data)
-	if err == nil {
-		_, err = c.Replay(&entry)
-	}
-	return err
-}
-
-func describe(item []byte, isSnapshot bool) (commands string) {
-	if isSnapshot {
-		return "the snapshot"
-	}
-	for entry, _ := wire.ReadEntry(item); entry.More(); { // It has been read once.
-		step, _ := entry.Next(&wire.Grant{})
-		commands += fmt.Sprintf("\n%d bytes of result, grant %v, other %.300v", len(step.Result), step.Grant, step.Other)
-	}
-	return commands
 }
 
 func must(t *testing.T, err error) {
