@@ -13,10 +13,15 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-var recorded = []string{"first", "second", "third-unfinished", "third-half-finished", "third", "third-restored"}
+// The later releases have the chain already. The earlier ones migrate to it.
+var (
+	beforeTheChain = []string{"first", "second", "third-unfinished", "third-half-finished", "third", "third-restored"}
+	withTheChain   = []string{"fourth", "fifth-half-finished", "fifth", "fifth-restored"}
+)
 
 type listed struct {
 	ID                          string
@@ -33,11 +38,11 @@ func (r *rig) listed(id string) (backup listed) {
 
 func TestEachReleasesClusterUpgradesWhole(t *testing.T) {
 	t.Parallel()
-	for _, name := range recorded {
+	for _, name := range slices.Concat(beforeTheChain, withTheChain) {
 		t.Run(name, func(t *testing.T) {
 			r := open(t, name)
 			r.startOriginals()
-			r.awaitShards("level 3", func(s *tampv1.ShardStatus) bool { return s.GetLevel() >= 3 })
+			r.awaitShards("level 3", func(s *tampv1.ShardStatus) bool { return s.GetLevel() >= wire.BaseLevel })
 			r.wantTables(r.Tables)
 			r.wantCredentials()
 			must(t, r.put("unsure")) // Commits do not wait for the migration.
@@ -54,9 +59,12 @@ func TestEachReleasesClusterUpgradesWhole(t *testing.T) {
 			}
 			if last := slices.DeleteFunc(r.paths("tamp/stamps/"), func(path string) bool {
 				return !strings.Contains(path, fmt.Sprint("/", uint64(math.MaxUint64), "-"))
-			}); len(last) != 4 {
+			}); len(last) != 4 && slices.Contains(beforeTheChain, name) {
 				t.Errorf("the last stamps are %v", last)
 			}
+
+			r.finishUpgrade()
+			r.wantTables(r.Tables)
 
 			clone := r.cloneOf(r.Backups["plain"].ID)
 			for name, want := range r.Backups["plain"].Tables { // A clone numbers its runs anew.

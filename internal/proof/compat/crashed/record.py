@@ -1,6 +1,8 @@
 """Records crashed clusters of released programs: three data folders, the store's folder, and what they served.
 
-    python3 record.py FIRST_RELEASES_TAMP SECOND_RELEASES_TAMP THIRD_RELEASES_TAMP [NAME...]
+    python3 record.py PROGRAMS NAME...
+
+The folder PROGRAMS has the `tamp` of each release that the named clusters need, as "first" to "fifth".
 
 | NAME | The cluster |
 | --- | --- |
@@ -10,6 +12,10 @@
 | third-half-finished | That, killed in `tamp upgrade finish`, with shards at both levels |
 | third | The third release, at level 2 |
 | third-restored | That, lost and restored from a backup, so the store has two related clusters |
+| fourth | The fourth release, at level 3. From here on the store has the chain. |
+| fifth-half-finished | That, rolled to the fifth release, and killed in `tamp upgrade finish` |
+| fifth | The fifth release, at level 4, with a restored table and deletions of rows, one of which is open |
+| fifth-restored | That, lost and restored from the chain, so it is in its second epoch |
 
 NAME.zip has the folders n1 to n3 and store, the store's extended attributes, and served.json. Each cluster has
 loopback addresses of its own. One member is behind, leases are open, garbage waits, and except in a half-finished
@@ -34,7 +40,9 @@ from typing import Any
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-FIRST, SECOND, THIRD = sys.argv[1:4]
+FIRST, SECOND, THIRD, FOURTH, FIFTH = (
+    f"{sys.argv[1]}/{release}" for release in ["first", "second", "third", "fourth", "fifth"]
+)
 KEYS = {"AWS_ACCESS_KEY_ID": "recorded", "AWS_SECRET_ACCESS_KEY": "recorded-secret-key"}
 # Each member saves snapshots at its own pace.
 SNAPSHOT_FLOORS = [2_000, 9_000, 1 << 30]
@@ -48,6 +56,7 @@ class Cluster:
         self.env = {**os.environ, **KEYS, "AWS_EC2_METADATA_DISABLED": "true"}
         self.children: list[subprocess.Popen[bytes]] = []
         self.served: dict[str, Any] = {"addresses": self.addresses, "endpoint": self.endpoint, "keys": KEYS}
+        self.more_tables: list[str] = []
         self.served |= {"backups": {}, "manifests": {}, "credentials": {}}
         self.store = self.start("store", f"--data={top}/store", f"--listen={host}:19403")
         self.nodes = [self.start_node(i) for i in range(3)]
@@ -156,7 +165,7 @@ class Cluster:
             self.nodes[i] = self.start_node(i)
             time.sleep(4)
 
-    def restore(self) -> None:
+    def lose_the_disks(self) -> None:
         for i, node in enumerate(self.nodes):
             node.kill()
             node.wait()
@@ -164,10 +173,27 @@ class Cluster:
         subprocess.run(["rm", "-r", self.top / "markers"], check=True)
         self.nodes = [self.start_node(i) for i in range(3)]
         time.sleep(12)
+
+    def restore(self) -> None:
+        self.lose_the_disks()
         self.init(f"--restore={self.served['backups']['plain']['id']}", "--old-credentials=keep")
         self.tamp("resume", "events", "log", "metrics", "--deleting")
         self.write(range(9, 12))
         self.back_up("after the restore", ["events", "log", "metrics"])
+
+    def restore_from_the_chain(self) -> None:
+        self.lose_the_disks()
+        self.init("--restore=latest", "--old-credentials=keep", "--accept-data-loss")
+        self.tamp("resume", "events", "log", "metrics", "--deleting")
+        self.back_up("after the restore", ["events", "log", "metrics"])
+
+    def copy_and_delete(self) -> None:
+        """Leaves what level 4 stores of copies and deletions. No worker rewrites the copy, whose merging is paused."""
+        self.tamp("table", "restore", "metrics", f"--backup={self.served['backups']['plain']['id']}", "--as=copy")
+        self.tamp("table", "delete-rows", "copy", "--where=value > 6", "--yes")
+        self.tamp("table", "delete-rows", "events", "--key=k004", "--yes")
+        self.more_tables = ["copy"]
+        time.sleep(6)
 
     def levels(self) -> list[int]:
         return [shard.get("level", 0) for shard in self.call("status")["shards"]]
@@ -182,7 +208,7 @@ class Cluster:
         self.put_parquet(14, host=["a", "b", "c"])
         self.call("poll", {"formats": ["sstable"], "wait_ms": 5000})
         self.call("tables/log/pins", {})
-        self.served["tables"] = self.tables(["events", "log", "metrics", "exported"])
+        self.served["tables"] = self.tables(["events", "log", "metrics", "exported", *self.more_tables])
         self.served["sequences"] = {"events": {"p": 15}}
 
     def crash(self) -> None:
@@ -196,6 +222,7 @@ class Cluster:
     def crash_in_the_finish(self) -> None:
         """Freezes n2 once n3, the last to be asked, has stored the level. The shards that n2 leads stay behind."""
         self.last_work(stop_a_member=False)
+        level = self.levels()[0]
         member = self.top / "n3" / "member"
         before = member.read_bytes()
         self.start("upgrade", "finish", "--cluster", self.addresses[0])
@@ -206,7 +233,7 @@ class Cluster:
         self.served["levels"] = self.levels()
         self.nodes[0].kill()
         self.nodes[2].kill()
-        if set(self.served["levels"]) != {1, 2}:
+        if set(self.served["levels"]) != {level, level + 1}:
             raise RuntimeError(f"the levels are {self.served['levels']}: try again")
 
     def stop(self) -> None:
@@ -220,7 +247,11 @@ class Cluster:
         with zipfile.ZipFile(f"{name}.zip", "w", zipfile.ZIP_DEFLATED, compresslevel=9) as archive:
             for folder in ["n1", "n2", "n3", "store"]:
                 for path in sorted((self.top / folder).rglob("*")):
-                    archive.write(path, path.relative_to(self.top))
+                    if path.name == "reserve" or path.parent.name == "ballast":
+                        # Megabytes of random bytes that only hold room for a full store. Nothing reads them.
+                        archive.writestr(str(path.relative_to(self.top)), bytes(path.stat().st_size))
+                    else:
+                        archive.write(path, path.relative_to(self.top))
                     if folder == "store" and os.listxattr(path):
                         attributes[str(path.relative_to(self.top / folder))] = {
                             key.removeprefix("user."): base64.b64encode(os.getxattr(path, key)).decode()
@@ -230,20 +261,24 @@ class Cluster:
             archive.writestr("served.json", json.dumps(self.served, indent=1))
 
 
-def rolled(cluster: Cluster) -> None:
-    cluster.roll(THIRD)
+def rolled(program: str) -> Callable[[Cluster], None]:
+    return lambda cluster: cluster.roll(program)
 
 
 CLUSTERS: dict[str, tuple[str, list[Callable[[Cluster], None]]]] = {
     "first": (FIRST, [Cluster.crash]),
     "second": (SECOND, [Cluster.crash]),
-    "third-unfinished": (SECOND, [rolled, Cluster.crash]),
-    "third-half-finished": (SECOND, [rolled, Cluster.crash_in_the_finish]),
+    "third-unfinished": (SECOND, [rolled(THIRD), Cluster.crash]),
+    "third-half-finished": (SECOND, [rolled(THIRD), Cluster.crash_in_the_finish]),
     "third": (THIRD, [Cluster.crash]),
     "third-restored": (THIRD, [Cluster.restore, Cluster.crash]),
+    "fourth": (FOURTH, [Cluster.crash]),
+    "fifth-half-finished": (FOURTH, [rolled(FIFTH), Cluster.crash_in_the_finish]),
+    "fifth": (FIFTH, [Cluster.copy_and_delete, Cluster.crash]),
+    "fifth-restored": (FIFTH, [Cluster.copy_and_delete, Cluster.restore_from_the_chain, Cluster.crash]),
 }
 
-for name in sys.argv[4:] or CLUSTERS:
+for name in sys.argv[2:]:
     program, steps = CLUSTERS[name]
     with tempfile.TemporaryDirectory() as top:
         cluster = Cluster(Path(top), f"127.77.{list(CLUSTERS).index(name)}.1", program)

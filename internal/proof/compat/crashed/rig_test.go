@@ -21,6 +21,7 @@ import (
 	"github.com/quarrystone/tamp/internal/dev/local"
 	"github.com/quarrystone/tamp/internal/server/home"
 	"github.com/quarrystone/tamp/internal/server/servertest"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 )
@@ -233,6 +234,12 @@ func (r *rig) awaitChain() {
 	r.awaitShards("the chain to begin", func(s *tampv1.ShardStatus) bool {
 		return s.GetChain().GetPhase() == tampv1.ChainPhase_CHAIN_PHASE_OPEN && s.GetChain().GetSettledLink() != ""
 	})
+}
+
+func (r *rig) finishUpgrade() {
+	r.t.Helper()
+	r.tamp("upgrade", "finish")
+	r.awaitShards("this release's level", func(s *tampv1.ShardStatus) bool { return s.GetLevel() == wire.Level })
 }
 
 // awaitWarning waits until "tamp status" has some words.
