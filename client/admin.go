@@ -143,7 +143,7 @@ func (c *Client) Configure(ctx context.Context, settings *tampv1.Settings) (*tam
 	return c.ConfigureWith(ctx, settings, MoveOptions{})
 }
 
-// ConfigureWith is [Client.Configure] for a move of the store that would otherwise be refused.
+// ConfigureWith is [Client.Configure] for a change that would otherwise be refused: some moves of the store, and turning the store lease off.
 func (c *Client) ConfigureWith(ctx context.Context, settings *tampv1.Settings, move MoveOptions) (*tampv1.Settings, error) {
 	if settings.SizeVT() > 0 && settings.GetRevision() == 0 {
 		seen, err := c.Configure(ctx, nil)
@@ -159,7 +159,7 @@ func (c *Client) ConfigureWith(ctx context.Context, settings *tampv1.Settings, m
 	if settings.GetStore().GetEndpoint() != "" {
 		ctx = metadata.AppendToOutgoingContext(ctx, tampv1.MoveHeader, rand.Text())
 	}
-	return change(ctx, c, tampv1.TampClient.Configure, &tampv1.ConfigureRequest{Settings: settings, AllowMissing: move.AllowMissing, OldStoreGone: move.OldStoreGone})
+	return change(ctx, c, tampv1.TampClient.Configure, &tampv1.ConfigureRequest{Settings: settings, AllowMissing: move.AllowMissing, OldStoreGone: move.OldStoreGone, AcceptDataLoss: move.AcceptDataLoss})
 }
 
 // CreateBackup returns the id of a complete backup that includes everything acknowledged before the call.

@@ -4,8 +4,10 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
+	"unicode/utf8"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -23,9 +25,18 @@ const (
 // A CheckFunc reads a check's object, and returns how many bytes it found, and their CRC32C. Its context ends with the lease.
 type CheckFunc func(context.Context, *tampv1.Check) (bytes int64, checksum uint32, err error)
 
+// A LookFunc lists the store for a coordinator that cannot, as s3store.Look does.
+type LookFunc func(context.Context, *tampv1.StoreLook) (paths []string, err error)
+
 // CheckOutputs offers every node to read the outputs of merges before their inputs are deleted, up to slots at once for each.
 // It rides out any failure, and returns once ctx has ended or the client is closed. Package worker calls it by itself.
 func (c *Client) CheckOutputs(ctx context.Context, slots int, read CheckFunc) {
+	c.CheckOutputsAndLook(ctx, slots, read, nil)
+}
+
+// CheckOutputsAndLook is [Client.CheckOutputs], and also offers to list the store. That lets the cluster renew its store
+// lease, and so go on serving, when its coordinators cannot reach the store.
+func (c *Client) CheckOutputsAndLook(ctx context.Context, slots int, read CheckFunc, look LookFunc) {
 	var offers sync.WaitGroup
 	defer offers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -41,7 +52,7 @@ func (c *Client) CheckOutputs(ctx context.Context, slots int, read CheckFunc) {
 				defer offered.Delete(n)
 				for ctx.Err() == nil && slices.Contains(c.nodes(), n) {
 					rest := offerRest
-					if err := c.offerChecks(ctx, n, slots, read); !c.isOtherCluster(err) && status.Code(err) != codes.Unavailable {
+					if err := c.offerChecks(ctx, n, slots, read, look); !c.isOtherCluster(err) && status.Code(err) != codes.Unavailable {
 						rest = offerBeat
 					}
 					sleep(ctx, rest+rand.N(rest))
@@ -52,7 +63,7 @@ func (c *Client) CheckOutputs(ctx context.Context, slots int, read CheckFunc) {
 }
 
 // offerChecks serves one stream, until it fails. Its leases end with it.
-func (c *Client) offerChecks(ctx context.Context, n *node, slots int, read CheckFunc) error {
+func (c *Client) offerChecks(ctx context.Context, n *node, slots int, read CheckFunc, look LookFunc) error {
 	var running sync.WaitGroup
 	defer running.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -71,7 +82,7 @@ func (c *Client) offerChecks(ctx context.Context, n *node, slots int, read Check
 		defer sending.Unlock()
 		_ = stream.Send(request) // A failed send shows its cause in the receive.
 	}
-	send(&tampv1.CheckOutputsRequest{Slots: uint32(slots)})
+	send(&tampv1.CheckOutputsRequest{Slots: uint32(slots), OffersLooks: look != nil})
 	running.Go(func() {
 		for sleep(ctx, offerBeat) {
 			send(&tampv1.CheckOutputsRequest{})
@@ -81,6 +92,11 @@ func (c *Client) offerChecks(ctx context.Context, n *node, slots int, read Check
 		response, err := stream.Recv()
 		if err != nil {
 			return err
+		}
+		for _, asked := range response.GetLooks() {
+			running.Go(func() {
+				send(&tampv1.CheckOutputsRequest{LookResults: []*tampv1.StoreLookResult{answerLook(ctx, asked, look)}})
+			})
 		}
 		for _, check := range response.GetChecks() {
 			running.Go(func() {
@@ -92,4 +108,18 @@ func (c *Client) offerChecks(ctx context.Context, n *node, slots int, read Check
 			})
 		}
 	}
+}
+
+func answerLook(ctx context.Context, asked *tampv1.StoreLook, look LookFunc) *tampv1.StoreLookResult {
+	if look == nil {
+		return &tampv1.StoreLookResult{Id: asked.GetId(), Error: "this worker offers no looks"}
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(asked.GetWaitMs())*time.Millisecond)
+	defer cancel()
+	paths, err := look(ctx, asked)
+	if err != nil {
+		return &tampv1.StoreLookResult{Id: asked.GetId(), Error: strings.ToValidUTF8(err.Error(), "?")}
+	}
+	// Tamp names no object so, and such a string would end the stream.
+	return &tampv1.StoreLookResult{Id: asked.GetId(), Paths: slices.DeleteFunc(paths, func(path string) bool { return !utf8.ValidString(path) })}
 }

@@ -45,10 +45,12 @@ func (c *Client) OverrideWith(ctx context.Context, address string, req *tampv1.O
 	return directChange(ctx, c, address, tampv1.TampClient.Override, req)
 }
 
-// MoveOptions lift the checks of a move of the store.
+// MoveOptions lift the checks of a move of the store, or of a change of its lease.
 type MoveOptions struct {
 	// AllowMissing gives up the files and backups that the new store lacks.
 	AllowMissing bool
 	// OldStoreGone moves though the present store cannot record that.
 	OldStoreGone bool
+	// AcceptDataLoss turns the store lease off, though a cluster that is cut off can then acknowledge writes that its successor lacks.
+	AcceptDataLoss bool
 }

@@ -8,12 +8,14 @@ import (
 
 	"github.com/quarrystone/tamp/client"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
 )
 
 // Reading an output on one connection takes about as long as merging it did. So one check for each slot would only just keep up.
 const checksPerSlot = 2
 
 // A CheckingStore lets a worker read outputs for the coordinators, just before they delete the inputs. An s3store.Store is one.
+// If it is an s3store.Walker too, the worker also renews the cluster's store lease when the coordinators cannot reach the store.
 type CheckingStore interface {
 	MovableStore
 	// Sum reads up to limit bytes of an object, and returns their number and their CRC32C. It must use no cache.
@@ -28,7 +30,7 @@ func (w *worker) checkForCluster(ctx context.Context, c *client.Client, mergeSlo
 	}
 	slots := make(chan struct{}, checksPerSlot*mergeSlots)
 	var failing atomic.Bool
-	c.CheckOutputs(ctx, cap(slots), func(ctx context.Context, check *tampv1.Check) (int64, uint32, error) {
+	c.CheckOutputsAndLook(ctx, cap(slots), func(ctx context.Context, check *tampv1.Check) (int64, uint32, error) {
 		select {
 		case slots <- struct{}{}:
 			defer func() { <-slots }()
@@ -42,7 +44,25 @@ func (w *worker) checkForCluster(ctx context.Context, c *client.Client, mergeSlo
 			w.Logger.Warn("cannot check outputs; other workers or the coordinators will", "cause", err)
 		}
 		return bytes, checksum, err
-	})
+	}, lookIn(store))
+}
+
+// lookIn returns nil for a store that cannot list its objects.
+func lookIn(store CheckingStore) client.LookFunc {
+	if _, lists := store.(s3store.Walker); !lists {
+		return nil
+	}
+	return func(ctx context.Context, look *tampv1.StoreLook) ([]string, error) {
+		moved, err := store.At(look.GetStore())
+		if err != nil {
+			return nil, err
+		}
+		at, lists := moved.(s3store.Walker)
+		if !lists {
+			return nil, errors.New("the store that At returned cannot list its objects")
+		}
+		return s3store.Look(ctx, at, look)
+	}
 }
 
 func sumAt(ctx context.Context, store CheckingStore, check *tampv1.Check) (int64, uint32, error) {

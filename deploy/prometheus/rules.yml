@@ -101,6 +101,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Another copy of the cluster has its store, or its folders are copies.", runbook: "recovery.md#take-over"}
 
+      - alert: TampStoreLeaseHasEnded
+        expr: sum by (job) (tamp_store_lease_ended) > 0
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} shards serve no table, because no member or worker finds the store to be the cluster's own.", runbook: "runbook.md#the-store-lease-has-ended"}
+
       - alert: TampChangesAreNotSaved
         expr: max by (job) (tamp_unsaved_seconds and tamp_saving_is_late > 0)
         labels: {severity: page}

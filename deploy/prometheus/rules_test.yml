@@ -54,6 +54,7 @@ tests:
       - {series: 'tamp_stalled_retentions{job="tamp",instance="n1",shard="0"}', values: 1x120}
       - {series: 'tamp_unsaved_seconds{job="tamp",instance="n1",shard="0"}', values: 9+60x120}
       - {series: 'tamp_saving_is_late{job="tamp",instance="n1",shard="0"}', values: 1x120}
+      - {series: 'tamp_store_lease_ended{job="tamp",instance="n1",shard="0"}', values: 1x120}
       - {series: 'tamp_store_is_foreign{job="tamp",instance="n1",shard="0"}', values: 1x120}
       - {series: 'tamp_unsalvaged_ingests{job="tamp",instance="n1",shard="0"}', values: 3x120}
       - {series: 'tamp_held_files{job="tamp",instance="n1",shard="0"}', values: 10x120}
@@ -76,6 +77,7 @@ tests:
           - {labels: '{alertname="TampGarbageIsHeld"}', value: 1}
           - {labels: '{alertname="TampChangesAreNotSaved"}', value: 1}
           - {labels: '{alertname="TampStoreIsNotItsOwn"}', value: 1}
+          - {labels: '{alertname="TampStoreLeaseHasEnded"}', value: 1}
           - {labels: '{alertname="TampIngestsAwaitSalvage"}', value: 1}
           - {labels: '{alertname="TampBackupIsOverdue"}', value: 1}
           - {labels: '{alertname="TampReplicaDiffers"}', value: 1}

@@ -3,12 +3,14 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/remote"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
@@ -28,6 +30,7 @@ type settingFlags struct {
 	NoProgress    milliseconds `placeholder:"TIME" help:"End an attempt or an ingest that makes no progress for this long. At first 10m."`
 	MaxPin        milliseconds `placeholder:"TIME" help:"The longest that a reader may pin a table. At first 1h."`
 	ShipEvery     milliseconds `placeholder:"TIME" help:"How often a shard that has changed saves its log to the store. At first 5s."`
+	StoreLease    *storeLease  `placeholder:"TIME" help:"How long the cluster serves after it last found the store to be its own, and so how long a recovery waits. At first 30s. With --accept-data-loss it may be off."`
 	BackupEvery   milliseconds `placeholder:"TIME" help:"The time between scheduled backups. At first 1h."`
 	BackupsKept   uint32       `placeholder:"N" nonzero:"" help:"How many backups are kept. At first 24."`
 }
@@ -40,9 +43,30 @@ func (f settingFlags) settings() *tampv1.Settings {
 		NoProgressMs:    uint64(f.NoProgress),
 		MaxPinMs:        uint64(f.MaxPin),
 		ShipEveryMs:     uint64(f.ShipEvery),
+		StoreLeaseMs:    (*uint64)(f.StoreLease),
 		BackupEveryMs:   uint64(f.BackupEvery),
 		BackupsKept:     f.BackupsKept,
 	}
+}
+
+// storeLease is an argument such as 30s or off, in milliseconds.
+type storeLease uint64
+
+func (l *storeLease) UnmarshalText(text []byte) error {
+	if *l = 0; string(text) == "off" {
+		return nil
+	}
+	if (*milliseconds)(l).UnmarshalText(text) != nil {
+		return fmt.Errorf("%q is not a time such as 30s or 2m, nor the word off", text)
+	}
+	return nil
+}
+
+func (l storeLease) String() string {
+	if l == 0 {
+		return "off"
+	}
+	return milliseconds(l).String()
 }
 
 type encryptionFlags struct {
@@ -87,6 +111,7 @@ type configSetCmd struct {
 	encryptionFlags `group:"Changes"`
 	AllowMissing    bool `commandLineOnly:"" help:"Move though the new store lacks files or backups, and give those up."`
 	OldStoreGone    bool `commandLineOnly:"" help:"Move though the present store cannot record that. Keep it out of reach of any older copy of the cluster."`
+	AcceptDataLoss  bool `commandLineOnly:"" help:"Turn the store lease off, though a cluster that is cut off can then acknowledge writes that its successor lacks."`
 	connectFlags
 	jsonFlag
 }
@@ -117,7 +142,7 @@ func (c *configSetCmd) Run(ctx context.Context, out *console) error {
 		}
 		ctx, cancel := conn.Bound(ctx)
 		defer cancel()
-		settings, err := conn.ConfigureWith(ctx, change, client.MoveOptions{AllowMissing: c.AllowMissing, OldStoreGone: c.OldStoreGone})
+		settings, err := conn.ConfigureWith(ctx, change, client.MoveOptions{AllowMissing: c.AllowMissing, OldStoreGone: c.OldStoreGone, AcceptDataLoss: c.AcceptDataLoss})
 		if err != nil {
 			return err
 		}
@@ -136,6 +161,7 @@ func printSettings(out *console, s *tampv1.Settings, asJSON bool) error {
 	g.row("no-progress", milliseconds(s.GetNoProgressMs()))
 	g.row("max-pin", milliseconds(s.GetMaxPinMs()))
 	g.row("ship-every", milliseconds(s.GetShipEveryMs()))
+	g.row("store-lease", storeLease(chainstate.LeaseMs(s)))
 	g.row("backup-every", milliseconds(s.GetBackupEveryMs()))
 	g.row("backups-kept", s.GetBackupsKept())
 	g.row("store-endpoint", cmp.Or(s.GetStore().GetEndpoint(), "none (metadata only)"))

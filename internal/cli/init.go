@@ -71,6 +71,8 @@ func (c *initCmd) Run(ctx context.Context, out *console) error {
 		if options.RestoreAt, err = backup.ParseTime(c.At); err != nil && c.At != "" {
 			return usageError{err}
 		}
+	} else if c.takeoverFlags == (takeoverFlags{AcceptDataLoss: true}) && c.At == "" && c.StoreLease != nil && *c.StoreLease == 0 {
+		options.Takeover = c.request()
 	} else if c.takeoverFlags != (takeoverFlags{}) || c.At != "" {
 		return usagef("--at, --accept-data-loss, --moved-to, --old-store-gone, --allow-missing and --give-up-commits are for --restore")
 	}

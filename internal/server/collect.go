@@ -45,6 +45,7 @@ func collect(ctx context.Context, n *node.Node, service *api.Service, log *slog.
 		times, _ := service.MembersClocks(ctx)
 		return times
 	}
+	shipping.Lookout = service.Lookout
 	var collectors sync.WaitGroup
 	for id := range n.Genesis().Shards {
 		collectors.Go(func() { retention.Run(ctx, hosted{n, service, id}, service.Clock, log.With("shard", id)) })

@@ -62,7 +62,9 @@ type Chain struct {
 	// From level 4: the last silence that the shard has heard of, as in ChainStep.
 	SilentAfter string `protobuf:"bytes,61,opt,name=silent_after,json=silentAfter,proto3" json:"silent_after,omitempty"`
 	// From level 4: the last that each other shard has told shard 0 of. By rising shard.
-	Lulls         []*Lull `protobuf:"bytes,62,rep,name=lulls,proto3" json:"lulls,omitempty"`
+	Lulls []*Lull `protobuf:"bytes,62,rep,name=lulls,proto3" json:"lulls,omitempty"`
+	// From level 5.
+	StoreLease    *StoreLease `protobuf:"bytes,670,opt,name=store_lease,json=storeLease,proto3" json:"store_lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -240,6 +242,13 @@ func (x *Chain) GetSilentAfter() string {
 func (x *Chain) GetLulls() []*Lull {
 	if x != nil {
 		return x.Lulls
+	}
+	return nil
+}
+
+func (x *Chain) GetStoreLease() *StoreLease {
+	if x != nil {
+		return x.StoreLease
 	}
 	return nil
 }
@@ -624,6 +633,9 @@ type ChainStep struct {
 	//	*ChainStep_Floor
 	//	*ChainStep_SilentAfter
 	//	*ChainStep_Lull
+	//	*ChainStep_Noticed
+	//	*ChainStep_Waited
+	//	*ChainStep_Cleared
 	Step isChainStep_Step `protobuf_oneof:"step"`
 	// With ask: a replica has had its first look in the epoch with this first counter. It changes no replicated state.
 	LookedInEpoch uint64 `protobuf:"varint,60,opt,name=looked_in_epoch,json=lookedInEpoch,proto3" json:"looked_in_epoch,omitempty"`
@@ -810,6 +822,33 @@ func (x *ChainStep) GetLull() *Lull {
 	return nil
 }
 
+func (x *ChainStep) GetNoticed() bool {
+	if x != nil {
+		if x, ok := x.Step.(*ChainStep_Noticed); ok {
+			return x.Noticed
+		}
+	}
+	return false
+}
+
+func (x *ChainStep) GetWaited() bool {
+	if x != nil {
+		if x, ok := x.Step.(*ChainStep_Waited); ok {
+			return x.Waited
+		}
+	}
+	return false
+}
+
+func (x *ChainStep) GetCleared() uint64 {
+	if x != nil {
+		if x, ok := x.Step.(*ChainStep_Cleared); ok {
+			return x.Cleared
+		}
+	}
+	return 0
+}
+
 func (x *ChainStep) GetLookedInEpoch() uint64 {
 	if x != nil {
 		return x.LookedInEpoch
@@ -887,6 +926,20 @@ type ChainStep_Lull struct {
 	Lull *Lull `protobuf:"bytes,62,opt,name=lull,proto3,oneof"`
 }
 
+type ChainStep_Noticed struct {
+	// From level 5: a recovery's notice is in the store; its predecessor's store lease has since ended.
+	Noticed bool `protobuf:"varint,670,opt,name=noticed,proto3,oneof"`
+}
+
+type ChainStep_Waited struct {
+	Waited bool `protobuf:"varint,671,opt,name=waited,proto3,oneof"`
+}
+
+type ChainStep_Cleared struct {
+	// From level 5: every shard has settled a link since the rollbacks with this mark.
+	Cleared uint64 `protobuf:"fixed64,672,opt,name=cleared,proto3,oneof"`
+}
+
 func (*ChainStep_Ask) isChainStep_Step() {}
 
 func (*ChainStep_Want) isChainStep_Step() {}
@@ -916,6 +969,12 @@ func (*ChainStep_Floor) isChainStep_Step() {}
 func (*ChainStep_SilentAfter) isChainStep_Step() {}
 
 func (*ChainStep_Lull) isChainStep_Step() {}
+
+func (*ChainStep_Noticed) isChainStep_Step() {}
+
+func (*ChainStep_Waited) isChainStep_Step() {}
+
+func (*ChainStep_Cleared) isChainStep_Step() {}
 
 // Names a link, which ends with this entry.
 type Cut struct {
@@ -1249,7 +1308,7 @@ var File_internal_wire_chain_proto protoreflect.FileDescriptor
 
 const file_internal_wire_chain_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/chain.proto\x12\ttamp.wire\x1a\x19proto/tamp/v1/chain.proto\x1a\x1bproto/tamp/v1/cluster.proto\"\xa3\x05\n" +
+	"\x19internal/wire/chain.proto\x12\ttamp.wire\x1a\x1einternal/wire/storelease.proto\x1a\x19proto/tamp/v1/chain.proto\x1a\x1bproto/tamp/v1/cluster.proto\"\xdc\x05\n" +
 	"\x05Chain\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12$\n" +
 	"\x05store\x18\x02 \x01(\v2\x0e.tamp.v1.StoreR\x05store\x12)\n" +
@@ -1273,7 +1332,9 @@ const file_internal_wire_chain_proto_rawDesc = "" +
 	"\aheld_up\x18\x1e \x01(\tR\x06heldUp\x12$\n" +
 	"\x0edoubt_ended_ms\x18< \x01(\x03R\fdoubtEndedMs\x12!\n" +
 	"\fsilent_after\x18= \x01(\tR\vsilentAfter\x12%\n" +
-	"\x05lulls\x18> \x03(\v2\x0f.tamp.wire.LullR\x05lulls\"K\n" +
+	"\x05lulls\x18> \x03(\v2\x0f.tamp.wire.LullR\x05lulls\x127\n" +
+	"\vstore_lease\x18\x9e\x05 \x01(\v2\x15.tamp.wire.StoreLeaseR\n" +
+	"storeLease\"K\n" +
 	"\x04Lull\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04link\x18\x02 \x01(\tR\x04link\x12\x19\n" +
@@ -1297,7 +1358,7 @@ const file_internal_wire_chain_proto_rawDesc = "" +
 	"\n" +
 	"LinkDigest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xe6\x04\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\xbb\x05\n" +
 	"\tChainStep\x12\x16\n" +
 	"\x06tenure\x18\x01 \x01(\x06R\x06tenure\x12\x12\n" +
 	"\x03ask\x18\x02 \x01(\bH\x00R\x03ask\x12\x14\n" +
@@ -1315,7 +1376,10 @@ const file_internal_wire_chain_proto_rawDesc = "" +
 	"\brollback\x18\r \x01(\v2\x13.tamp.wire.RollbackH\x00R\brollback\x12\x16\n" +
 	"\x05floor\x182 \x01(\tH\x00R\x05floor\x12#\n" +
 	"\fsilent_after\x18= \x01(\tH\x00R\vsilentAfter\x12%\n" +
-	"\x04lull\x18> \x01(\v2\x0f.tamp.wire.LullH\x00R\x04lull\x12&\n" +
+	"\x04lull\x18> \x01(\v2\x0f.tamp.wire.LullH\x00R\x04lull\x12\x1b\n" +
+	"\anoticed\x18\x9e\x05 \x01(\bH\x00R\anoticed\x12\x19\n" +
+	"\x06waited\x18\x9f\x05 \x01(\bH\x00R\x06waited\x12\x1b\n" +
+	"\acleared\x18\xa0\x05 \x01(\x06H\x00R\acleared\x12&\n" +
 	"\x0flooked_in_epoch\x18< \x01(\x04R\rlookedInEpochB\x06\n" +
 	"\x04step\"\x92\x01\n" +
 	"\x03Cut\x12\x12\n" +
@@ -1373,6 +1437,7 @@ var file_internal_wire_chain_proto_goTypes = []any{
 	(*v1.Store)(nil),   // 13: tamp.v1.Store
 	(v1.ChainPhase)(0), // 14: tamp.v1.ChainPhase
 	(*v1.Rival)(nil),   // 15: tamp.v1.Rival
+	(*StoreLease)(nil), // 16: tamp.wire.StoreLease
 }
 var file_internal_wire_chain_proto_depIdxs = []int32{
 	13, // 0: tamp.wire.Chain.store:type_name -> tamp.v1.Store
@@ -1382,20 +1447,21 @@ var file_internal_wire_chain_proto_depIdxs = []int32{
 	15, // 4: tamp.wire.Chain.rival:type_name -> tamp.v1.Rival
 	5,  // 5: tamp.wire.Chain.rollbacks:type_name -> tamp.wire.Rollback
 	1,  // 6: tamp.wire.Chain.lulls:type_name -> tamp.wire.Lull
-	3,  // 7: tamp.wire.Lapsed.silences:type_name -> tamp.wire.Silence
-	8,  // 8: tamp.wire.ChainStep.cut:type_name -> tamp.wire.Cut
-	9,  // 9: tamp.wire.ChainStep.settled:type_name -> tamp.wire.Settled
-	6,  // 10: tamp.wire.ChainStep.agreed:type_name -> tamp.wire.LinkDigest
-	15, // 11: tamp.wire.ChainStep.lost:type_name -> tamp.v1.Rival
-	10, // 12: tamp.wire.ChainStep.sibling:type_name -> tamp.wire.Sibling
-	14, // 13: tamp.wire.ChainStep.enter:type_name -> tamp.v1.ChainPhase
-	5,  // 14: tamp.wire.ChainStep.rollback:type_name -> tamp.wire.Rollback
-	1,  // 15: tamp.wire.ChainStep.lull:type_name -> tamp.wire.Lull
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	16, // 7: tamp.wire.Chain.store_lease:type_name -> tamp.wire.StoreLease
+	3,  // 8: tamp.wire.Lapsed.silences:type_name -> tamp.wire.Silence
+	8,  // 9: tamp.wire.ChainStep.cut:type_name -> tamp.wire.Cut
+	9,  // 10: tamp.wire.ChainStep.settled:type_name -> tamp.wire.Settled
+	6,  // 11: tamp.wire.ChainStep.agreed:type_name -> tamp.wire.LinkDigest
+	15, // 12: tamp.wire.ChainStep.lost:type_name -> tamp.v1.Rival
+	10, // 13: tamp.wire.ChainStep.sibling:type_name -> tamp.wire.Sibling
+	14, // 14: tamp.wire.ChainStep.enter:type_name -> tamp.v1.ChainPhase
+	5,  // 15: tamp.wire.ChainStep.rollback:type_name -> tamp.wire.Rollback
+	1,  // 16: tamp.wire.ChainStep.lull:type_name -> tamp.wire.Lull
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_chain_proto_init() }
@@ -1403,6 +1469,7 @@ func file_internal_wire_chain_proto_init() {
 	if File_internal_wire_chain_proto != nil {
 		return
 	}
+	file_internal_wire_storelease_proto_init()
 	file_internal_wire_chain_proto_msgTypes[7].OneofWrappers = []any{
 		(*ChainStep_Ask)(nil),
 		(*ChainStep_Want)(nil),
@@ -1419,6 +1486,9 @@ func file_internal_wire_chain_proto_init() {
 		(*ChainStep_Floor)(nil),
 		(*ChainStep_SilentAfter)(nil),
 		(*ChainStep_Lull)(nil),
+		(*ChainStep_Noticed)(nil),
+		(*ChainStep_Waited)(nil),
+		(*ChainStep_Cleared)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

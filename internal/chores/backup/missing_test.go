@@ -88,7 +88,11 @@ func TestAnExportedBackupHoldsItsFilesWhateverBecomesOfItsObjects(t *testing.T) 
 		for _, other := range []string{"earlier", "later"} {
 			for _, loss := range []string{"nothing", "its link", "its checkpoint's pieces"} {
 				t.Run(event+"/the other is "+other+"/it loses "+loss, func(t *testing.T) {
-					inWorld(t, func(t *testing.T, w world) { loseExported(w, other == "earlier", loss, happen) })
+					var options onebox.Options
+					if event == "two restores" { // The other backup would expire while the first restore waits out the lease.
+						options = options.WithoutStoreLease()
+					}
+					inWorldOf(t, options, func(t *testing.T, w world) { loseExported(w, other == "earlier", loss, happen) })
 				})
 			}
 		}

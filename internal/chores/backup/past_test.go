@@ -22,6 +22,9 @@ func TestEveryTimeWithinTheDeleteDelayGivesItsRows(t *testing.T) {
 			if fault == "answers are slow" {
 				options.ChoreLag = gap
 			}
+			if fault == "the store is down" { // Commits go on for longer than a store lease.
+				options = options.WithoutStoreLease()
+			}
 			inWorldOf(t, options, func(t *testing.T, w world) {
 				w.Do(&wire.Command{Op: &wire.Command_CopyCluster{CopyCluster: &wire.ClusterRecord{Version: 9, Settings: delayOf(w, delay)}}})
 				var times []time.Time

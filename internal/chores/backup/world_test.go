@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -40,7 +41,7 @@ func inWorldOf(t *testing.T, o onebox.Options, test func(*testing.T, world)) {
 	t.Helper()
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		o.Shards, o.Settings = 2, &tampv1.Settings{BackupsKept: 1}
+		o.Shards, o.Settings = 2, &tampv1.Settings{BackupsKept: 1, StoreLeaseMs: cmp.Or(o.Settings, &tampv1.Settings{}).StoreLeaseMs}
 		o.Shipper = func(cfg *shipper.Config) { cfg.CheckpointEvery = time.Minute }
 		c, name := onebox.New(t, o), "t"
 		for c.Table(name).Shard == catalog.BackupShard {

@@ -35,7 +35,7 @@ func (l *firstLooker) step(ctx context.Context) (time.Duration, error) {
 
 func (l *firstLooker) lookIfDue(ctx context.Context) error {
 	if !l.served {
-		if err := l.shard.Read(ctx, func(c *catalog.Catalog) { l.served = c.RefuseIfStale() == nil }); err != nil {
+		if err := l.shard.Read(ctx, func(c *catalog.Catalog) { l.served = c.RefuseBeforeFirstLook() == nil }); err != nil {
 			l.rest = 0 // It costs the store nothing.
 			return err
 		}

@@ -98,7 +98,7 @@ func inShard(c onebox.Table, shard uint32) onebox.Table {
 func TestAClusterThatFindsARollbackKeepsWhatAnImageAcknowledged(t *testing.T) {
 	for shard := range uint32(2) {
 		t.Run(fmt.Sprint("shard ", shard), func(t *testing.T) {
-			inCluster(t, onebox.Options{Shards: 2}, func(c onebox.Table) {
+			inCluster(t, onebox.Options{Shards: 2}.WithoutStoreLease(), func(c onebox.Table) {
 				c = inShard(c, shard)
 				c.Ingest(1)
 				upload := commitInAnImageAndRollBack(c, 20*time.Second)

@@ -55,7 +55,7 @@ func TestAClusterThatWasPausedThroughARestoreAnswersNothingOnceItResumes(t *test
 }
 
 func TestAClusterThatWasPausedGoesOnBesideAStoreThatIsDownOrHangs(t *testing.T) {
-	inCluster(t, threeMembers, func(c onebox.Table) {
+	inCluster(t, threeMembers.WithoutStoreLease(), func(c onebox.Table) {
 		for _, store := range []onebox.Hook{down, takes(time.Minute)} {
 			eachMember(c, c.Crash)
 			time.Sleep(aWhile)
@@ -75,7 +75,7 @@ func TestAClusterThatWasPausedGoesOnBesideAStoreThatIsDownOrHangs(t *testing.T) 
 }
 
 func TestMembersThatArePausedInTurnNeverWaitForTheStore(t *testing.T) {
-	inCluster(t, threeMembers, func(c onebox.Table) {
+	inCluster(t, threeMembers.WithoutStoreLease(), func(c onebox.Table) {
 		c.Store.Before(takes(time.Minute))
 		for range 6 {
 			leader := c.Leader(c.Shard)
@@ -111,7 +111,7 @@ func TestAClusterThatWasPausedThroughARestoreInAnotherStoreHeedsItsNote(t *testi
 }
 
 func TestAChangeOfLeaderDoesNotProlongTheWaitForAStoreThatHangs(t *testing.T) {
-	inCluster(t, threeMembers, func(c onebox.Table) {
+	inCluster(t, threeMembers.WithoutStoreLease(), func(c onebox.Table) {
 		eachMember(c, c.Crash)
 		time.Sleep(aWhile)
 		c.Store.Before(takes(time.Minute))
@@ -128,7 +128,7 @@ func TestAChangeOfLeaderDoesNotProlongTheWaitForAStoreThatHangs(t *testing.T) {
 }
 
 func TestFurtherPausesNeitherProlongNorShortenTheWaitForAStoreThatHangs(t *testing.T) {
-	inCluster(t, onebox.Options{}, func(c onebox.Table) {
+	inCluster(t, onebox.Options{}.WithoutStoreLease(), func(c onebox.Table) {
 		c.Store.Before(takes(10 * time.Minute))
 		for _, serves := range []bool{false, false, true} {
 			eachMember(c, c.Crash)
@@ -145,7 +145,7 @@ func TestFurtherPausesNeitherProlongNorShortenTheWaitForAStoreThatHangs(t *testi
 }
 
 func TestAPauseJustBeforeThatWaitEndsLeavesTimeForALook(t *testing.T) {
-	inCluster(t, onebox.Options{}, func(c onebox.Table) {
+	inCluster(t, onebox.Options{}.WithoutStoreLease(), func(c onebox.Table) {
 		c.Store.Before(takes(10 * time.Minute))
 		for _, runs := range []time.Duration{18 * time.Second, 2 * time.Second} {
 			eachMember(c, c.Crash)

@@ -60,6 +60,7 @@ func (s *Shipper) ownLook(ctx context.Context, at site) (*chain.Listing, error) 
 		s.doubted.Store(true)
 		return listing, err
 	}
+	s.cfg.Lookout.noteAnswer()
 	s.noteFaults(listing)
 	if errors.Is(err, chain.ErrBroken) {
 		if err := s.reviewBreak(ctx, t, listing); err != nil {

@@ -2,14 +2,12 @@ package shipper_test
 
 import (
 	"errors"
-	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
 	"github.com/quarrystone/tamp/internal/proof/known"
-	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -32,26 +30,6 @@ func TestKnownBugARollbackTakesAnImagesCommitAndItsOriginalSweepsTheUpload(t *te
 		var wrong error
 		if len(c.Store.Paths(upload)) == 0 {
 			wrong = errors.New("an acknowledged upload was swept")
-		}
-		known.Bug(c.T, wrong)
-	})
-}
-
-// To the original, the store is only down. To the restore, which cannot reach it, the original is gone.
-func TestKnownBugAClusterThatNobodyReachesAcknowledgesChangesThatNoSalvageRepeats(t *testing.T) {
-	inCluster(t, onebox.Options{}, func(c onebox.Table) {
-		c.Ingest(1)
-		time.Sleep(aWhile)
-		mend := cutOff(c)
-		restored := c.Restore(fmt.Sprintf("%016x-latest", c.Genesis.GetClusterId()), &tampv1.TakeoverRequest{})
-		dropped := c.Ask(&wire.Command{Op: &wire.Command_DropTable{DropTable: &tampv1.DropTableRequest{Table: c.Name, Id: c.Info().GetId()}}})
-		restored.Stop()
-		mend()
-		time.Sleep(aWhile)
-		c.TakeOver(&tampv1.TakeoverRequest{})
-		var wrong error
-		if dropped != nil && dropped.GetRefusal() == nil && c.Info().GetFiles() == 1 {
-			wrong = errors.New("a drop was acknowledged after the restore, and is lost")
 		}
 		known.Bug(c.T, wrong)
 	})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -20,6 +21,8 @@ const (
 	tries = 3
 	// A step is sent this often to a shard that has no leader.
 	stepTries = 60
+	// A shard is asked this often whether it has left the notice from which it times its wait.
+	noticePolls = 80
 )
 
 // Takeover makes each shard that needs it go on from the store's head, or from its own log if that includes the head.
@@ -178,7 +181,8 @@ func (s *shardPlan) linkToNote(state *catalog.Catalog) string {
 	return ""
 }
 
-// await returns once every shard that is arriving has settled a link, or has said why not, or one has lost.
+// await returns once every shard that is arriving has settled a link and waited out its predecessor's store lease, or has said
+// why not, or one has lost.
 func (o Operator) await(ctx context.Context) (waiting string, lost bool, err error) {
 	views, err := o.askAll(ctx)
 	if err != nil {
@@ -200,7 +204,7 @@ func (o Operator) await(ctx context.Context) (waiting string, lost bool, err err
 var errLost = errors.New("a shard has lost")
 
 func (o Operator) awaitShard(ctx context.Context, v *view) (waiting string, err error) {
-	for ; err == nil; v, err = o.ask(ctx, v.shard) {
+	for polls := 0; err == nil; v, err = o.ask(ctx, v.shard) {
 		switch phase := v.chain.Phase(); {
 		case phase == chainstate.Lost:
 			return "", errLost
@@ -212,6 +216,13 @@ func (o Operator) awaitShard(ctx context.Context, v *view) (waiting string, err 
 			case sibling.chain.Phase() == chainstate.Lost:
 				return "", errLost
 			case !o.Env.Sleep(ctx, pollEvery):
+				return "", ctx.Err()
+			}
+		case phase == chainstate.Open && v.chain.AwaitsPredecessor():
+			if polls++; !v.chain.GetStoreLease().GetNoticed() && polls > noticePolls {
+				return fmt.Sprintf(`shard %d has yet to leave its notice in the store: see "tamp status"`, v.shard), nil
+			}
+			if !o.Env.Sleep(ctx, pollEvery) {
 				return "", ctx.Err()
 			}
 		case phase != chainstate.Sealed && phase != chainstate.Arriving:

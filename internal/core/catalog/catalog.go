@@ -127,6 +127,7 @@ type Catalog struct {
 	adoptions   uint64   // See Adoptions.
 	ownLife     uint64   // See SetOwnLife.
 	mayBeStale  bool     // See SetMayBeStale.
+	noLease     string   // See SetNoStoreLease.
 	lookedIn    uint64   // See NoteLook.
 	entries     uint64   // Applied by this process.
 	followed    followed

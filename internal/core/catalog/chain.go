@@ -18,6 +18,9 @@ func init() {
 	register[*wire.Command_Chain]((*wire.Command).GetChain, command[*wire.ChainStep]{
 		check: rules.CheckChainStep, apply: (*Catalog).chainStep,
 		level: func(step *wire.ChainStep) uint32 {
+			if step.GetNoticed() || step.GetWaited() || step.GetCleared() != 0 {
+				return wire.Level5
+			}
 			if step.GetLull() != nil || step.GetSilentAfter() != "" {
 				return wire.Level4
 			}
@@ -63,6 +66,7 @@ func (c *Catalog) chainStep(step *wire.ChainStep) *wire.Outcome {
 	case !c.chain.HasHeard(step.GetRollback()):
 		c.chain = c.chain.Hear(step.GetRollback())
 		c.spareUploads()
+		c.suspectStore()
 	case !c.chain.HasHeardOfSilence(step.GetSilentAfter()):
 		c.hearOfSilence(step.GetSilentAfter())
 	default:

@@ -23,6 +23,7 @@ func init() {
 	register[*wire.Command_Configure]((*wire.Command).GetConfigure, command[*tampv1.ConfigureRequest]{
 		check: func(req *tampv1.ConfigureRequest) error { return rules.CheckSettings(req.GetSettings()) },
 		apply: func(c *Catalog, req *tampv1.ConfigureRequest) *wire.Outcome { return c.configure(req.GetSettings()) },
+		level: levelOfSettings,
 	})
 }
 
@@ -72,10 +73,11 @@ func (c *Catalog) setCluster(next cluster.Record) *wire.Outcome {
 		}
 		c.epoch++
 	}
-	old, oldLevel := c.Settings().GetStore(), c.Level()
+	oldSettings, old, oldLevel := c.Settings(), c.Settings().GetStore(), c.Level()
 	if c.cluster = next; !old.SameObjects(next.Settings.GetStore()) {
 		c.leaveStore(old)
 	}
 	c.noteEarlierCopies(oldLevel)
+	c.followStoreLease(oldSettings)
 	return &wire.Outcome{Cluster: c.Cluster()}
 }

@@ -41,8 +41,18 @@ func (c *Catalog) AwaitsLook() bool {
 // SetMayBeStale says, before a read, whether this replica has yet to have its first look.
 func (c *Catalog) SetMayBeStale(may bool) { c.mayBeStale = may }
 
-// RefuseIfStale returns the refusal of a read that comes before that look, or nil. Nothing that applies an entry may call it.
+// RefuseIfStale returns the refusal of a read of tables that comes before that look, or without a store lease. Otherwise it
+// returns nil. Nothing that applies an entry may call it.
 func (c *Catalog) RefuseIfStale() *wire.Outcome {
+	if !c.mayBeStale && c.noLease != "" {
+		return AwaitStoreLease(c.noLease)
+	}
+	return c.RefuseBeforeFirstLook()
+}
+
+// RefuseBeforeFirstLook is RefuseIfStale for settings and credentials. They need no store lease, since a worker must be able to
+// connect in order to renew it.
+func (c *Catalog) RefuseBeforeFirstLook() *wire.Outcome {
 	if !c.mayBeStale {
 		return nil
 	}
@@ -63,11 +73,14 @@ func NeedsFirstLook(cmd *wire.Command) bool {
 }
 
 // WithoutDisowning replaces a verdict that a shard which has lost its store cannot give. Its rival may have issued the token, and committed it.
+// Under the store lease it acknowledges nothing either, since its rival may lack the commit.
 func (c *Catalog) WithoutDisowning(reply wire.Reply) wire.Reply {
 	if !c.chain.HasLost() {
 		return reply
 	}
-	if kind := reply.Whole().GetVerdict().GetKind(); kind != tampv1.VerdictKind_VERDICT_KIND_LATE && reply.Outcome.GetVerdict().GetReason() != neverIssued {
+	kind := reply.Whole().GetVerdict().GetKind()
+	acknowledges := kind == tampv1.VerdictKind_VERDICT_KIND_ALREADY_COMMITTED && c.Level() >= wire.Level5 && c.chain.LeaseLength(c.Settings()) != 0
+	if !acknowledges && kind != tampv1.VerdictKind_VERDICT_KIND_LATE && reply.Outcome.GetVerdict().GetReason() != neverIssued {
 		return reply
 	}
 	return verdictOutcome(tampv1.VerdictKind_VERDICT_KIND_TOO_OLD, 0, DescribePhase(c.shard, c.chainStatus())).Reply(reply.ID)

@@ -260,6 +260,7 @@ func describeSettings(s *tampv1.Settings) string {
 		ms("lease", s.GetLeaseMs()), ms("delete-delay", s.GetDeleteDelayMs()), ms("verdict-memory", s.GetVerdictMemoryMs()), ms("no-progress", s.GetNoProgressMs()),
 		ms("max-pin", s.GetMaxPinMs()), ms("backup-every", s.GetBackupEveryMs()), ms("ship-every", s.GetShipEveryMs()),
 		{s.GetBackupsKept() != 0, fmt.Sprint("a change of --backups-kept to ", s.GetBackupsKept())},
+		{s != nil && s.StoreLeaseMs != nil, fmt.Sprintf("a change of --store-lease to %d ms", s.GetStoreLeaseMs())},
 		{s.GetStore() != nil, "a change of the store's settings"},
 		{s.GetBlocked() != nil, "a change of which builds are blocked"},
 		{s != nil && s.BalancerPaused != nil, "a pause or the resuming of the balancer"},

@@ -104,6 +104,7 @@ func (c *Catalog) takeOver(id uint64, req *wire.Takeover) *wire.Outcome {
 	c.setCluster(record)
 
 	c.chain = c.chain.In(req.GetChain(), nil).PassOver(req.GetPassedOver())
+	c.awaitPredecessor(req.GetRecord().GetSettings())
 	c.beginEpoch(id)
 	c.tagsAtRecovery()
 	c.dropPieces()

@@ -212,7 +212,11 @@ func (s State) Step(step *wire.ChainStep) State {
 	case *wire.ChainStep_Cut:
 		return s.name(op.Cut.GetName())
 	case *wire.ChainStep_Settled:
-		return s.settle(op.Settled)
+		return s.settle(op.Settled).settleLease()
+	case *wire.ChainStep_Cleared:
+		return s.clear(op.Cleared)
+	case *wire.ChainStep_Noticed, *wire.ChainStep_Waited:
+		return s.stepWait(step.GetWaited())
 	case *wire.ChainStep_Agreed:
 		if count := op.Agreed.GetCount(); count > s.GetAgreed().GetCount() && count <= s.GetNamed() {
 			return s.with(func(c *wire.Chain) { c.Agreed = op.Agreed })

@@ -18,6 +18,8 @@ const digestBytes = 32
 
 const minShipEveryMs, maxShipEveryMs = 100, 60_000
 
+const minStoreLeaseMs, maxStoreLeaseMs = 1000, 3_600_000
+
 // CheckSettings reports why settings are not valid. Zero fields are.
 func CheckSettings(s *tampv1.Settings) error {
 	if lease := s.GetLeaseMs(); lease != 0 && lease < minLeaseMs {
@@ -25,6 +27,9 @@ func CheckSettings(s *tampv1.Settings) error {
 	}
 	if every := s.GetShipEveryMs(); every != 0 && (every < minShipEveryMs || every > maxShipEveryMs) {
 		return fmt.Errorf("the time between links is %d ms, and must be from %d to %d", every, minShipEveryMs, maxShipEveryMs)
+	}
+	if lease := s.GetStoreLeaseMs(); lease != 0 && (lease < minStoreLeaseMs || lease > maxStoreLeaseMs) {
+		return fmt.Errorf("the store lease is %d ms, and must be from %d to %d, or off", lease, minStoreLeaseMs, maxStoreLeaseMs)
 	}
 	if root := s.GetRoot(); root != "" {
 		for part := range strings.SplitSeq(root, "/") {
@@ -48,6 +53,15 @@ func CheckSettings(s *tampv1.Settings) error {
 		checkText("the endpoint", store.GetEndpoint(), maxPathBytes),
 		checkText("the encryption key", store.GetEncryptionKey(), maxPathBytes),
 		checkText("the region", store.GetRegion(), maxLabelBytes), checkText("the bucket", store.GetBucket(), maxLabelBytes))
+}
+
+// CheckStoreLeaseConsent refuses settings that turn the store lease off, unless their caller accepts what may follow.
+func CheckStoreLeaseConsent(s *tampv1.Settings, acceptsDataLoss bool) error {
+	if s == nil || s.StoreLeaseMs == nil || s.GetStoreLeaseMs() != 0 || acceptsDataLoss {
+		return nil
+	}
+	return errors.New("without the store lease, a cluster that is cut off from its store goes on beside its successor: it lists old rows, " +
+		"and acknowledges writes that are then lost. If you are sure that no other copy of the cluster will run, add --accept-data-loss")
 }
 
 func checkBlocked(blocked *tampv1.BuildList) error {

@@ -33,36 +33,54 @@ func (l *leader) reviewLapse() {
 	l.outbox.Lapse = l.replica.Lapse(l.now)
 }
 
-// awaitsFirstLook reports whether a request must.
-func (l *leader) awaitsFirstLook(r *request) bool {
-	if len(l.early) == 0 && !l.mustLook() {
+// awaitsStore reports whether a request must wait for the first look, or for the store lease.
+func (l *leader) awaitsStore(r *request) bool {
+	switch {
+	case l.unleased && !l.mustLook():
+		return needsStoreLease(r)
+	case len(l.early) == 0 && !l.mustLook():
 		return false
 	}
 	_, hasToken := r.Token()
 	return hasToken || catalog.NeedsFirstLook(r.Command)
 }
 
-// tickFirstLook makes that wait an outage like any other, in which no lease runs out and no verdict is forgotten.
+// tickFirstLook makes either wait an outage like any other, in which no lease or pin runs out and no verdict is forgotten.
 func (l *leader) tickFirstLook() {
 	early := l.early
 	l.early = nil
-	if l.reviewLapse(); !l.mustLook() {
-		for _, w := range early {
-			l.take(w.request)
-		}
-		return
+	l.reviewLapse()
+	mustLook := l.mustLook()
+	if mustLook {
+		l.staleFor += l.now - l.began
+		l.owesEntry = l.owesEntry || !l.checkedLives
 	}
-	l.staleFor += l.now - l.began
-	l.clock, l.began = newLeaseClock(l.now, l.catalog.TimeMs()), l.now
-	l.owesEntry = l.owesEntry || !l.checkedLives
+	if mustLook || l.unleased {
+		l.stopClock()
+	}
+	var released []request
 	l.early = slices.DeleteFunc(early, func(w withheld) bool {
-		if _, hasToken := w.Token(); hasToken || l.now-w.since < settlePatience {
+		switch _, hasToken := w.Token(); {
+		case !mustLook && !l.awaitsStoreLease(&w.request):
+			released = append(released, w.request)
+		case hasToken:
+			return false
+		case mustLook && l.now-w.since >= settlePatience:
+			l.answer(w.request, catalog.AwaitFirstLook())
+		case !mustLook && l.now-w.since >= storeLeasePatience:
+			l.answer(w.request, catalog.AwaitStoreLease(l.whyNoStoreLease()))
+		default:
 			return false
 		}
-		l.answer(w.request, catalog.AwaitFirstLook())
 		return true
 	})
+	for _, r := range released {
+		l.take(r)
+	}
 }
+
+// stopClock keeps shard time where it is, and puts off expiries as at the start of a term.
+func (l *leader) stopClock() { l.clock, l.began = newLeaseClock(l.now, l.catalog.TimeMs()), l.now }
 
 func (s *Shard) describeFirstLook(status *tampv1.ChainStatus) {
 	status.AwaitsLook = s.leader != nil && (s.outbox.Lapse != 0 || s.mayBeStale())

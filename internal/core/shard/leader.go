@@ -42,7 +42,8 @@ type leader struct {
 	cold     coldCommands
 	renewals []request
 	claims   []request
-	early    []withheld    // They await the first look.
+	early    []withheld    // They await the first look, or the store lease.
+	unleased bool          // See reviewStoreLease.
 	staleFor time.Duration // How long this leader has awaited it.
 	offers   []*wire.Offer // The latest.
 	// cutAllowed lasts from AllowCut until all that waited is in entries.
@@ -133,7 +134,7 @@ func (l *leader) confirmLevel(r request) {
 // takeWarm queues a command, or answers it if that needs no entry.
 func (l *leader) takeWarm(r request) {
 	cmd := r.Command
-	if l.awaitsFirstLook(&r) {
+	if l.awaitsStore(&r) {
 		l.early = l.hold(l.early, withheld{request: r, since: l.now})
 	} else if r.Result != "" {
 		l.takeResult(r)
@@ -233,7 +234,9 @@ func (l *leader) cut() *proposal {
 		l.keepSpare(requests)
 		return nil
 	}
-	l.owesEntry = false
+	if l.owesEntry = false; l.unleased {
+		l.stopClock()
+	}
 	entry := &wire.Entry{TimeMs: l.clock.read(l.now, l.catalog.TimeMs())}
 	l.dispatcher.StampAge(entry)
 	if fresh {
@@ -332,7 +335,7 @@ func (l *leader) appendLives(requests []request) []request {
 // appendGrants plans as late as it can: a job is formed only here, for a slot that is free.
 func (l *leader) appendGrants(requests []request) []request {
 	n := min(len(l.claims), entryLimit.Items)
-	throttled := n > 0 && (l.mustLook() || l.throttleJobs() != "")
+	throttled := n > 0 && (l.mustLook() || l.unleased || l.throttleJobs() != "")
 	served := 0
 	// The grant that starts a large merge lists its parts, so grants are limited in bytes and work too. Other claims wait for the next entry.
 	for taken := (batcher.Size{}); served < n && !taken.Reaches(entryLimit); served++ {
@@ -376,6 +379,7 @@ func (l *leader) applyNext() {
 	settled := l.catalog.Chain().GetSettled()
 	l.replies = slices.Grow(l.replies[:0], len(p.requests))[:len(p.requests)]
 	l.catalog.ApplySteps(p.entry, func(i int) wire.Step { return p.requests[i].Step() }, l.replies)
+	l.reviewStoreLease()
 	if l.dispatcher.NoteCrowding() {
 		l.crowdings++
 	}

@@ -105,7 +105,7 @@ func (l *leader) hasNews() bool {
 // work should go on.
 func (l *leader) report() (more bool) {
 	l.offers = nil
-	if l.throttleJobs() == "" {
+	if l.throttleJobs() == "" && !l.unleased {
 		l.offers, more = l.dispatcher.Offers()
 	}
 	forOthers := l.dispatcher.ForOtherDoors(l.offers)

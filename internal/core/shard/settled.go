@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 const (
@@ -16,12 +17,14 @@ const (
 	maxWithheld, maxWithheldBytes = 1 << 16, 8 << 20
 )
 
-// A withheld answer waits for a link to be settled.
+// A withheld answer waits for a link to be settled, or for the store lease.
 type withheld struct {
 	request
 	reply        wire.Reply
 	link, tenure uint64
 	since        time.Duration
+	// It has had to wait for the store lease.
+	unleased bool
 	// The size of the requests that its list has had, through this one.
 	bytes int
 }
@@ -29,10 +32,15 @@ type withheld struct {
 // withhold reports whether a reply must wait, and if so takes it over.
 func (l *leader) withhold(r *request, reply wire.Reply) bool {
 	link := l.catalog.AwaitedLink(r.Request, reply)
-	if r.attempt || l.catalog.Chain().IsSettled(link) { // A job's rows are in its inputs too.
+	if r.attempt { // A job's rows are in its inputs too.
+		link = 0
+	}
+	// The lease may have ended since the request was taken. A request to try again tells nothing.
+	unleased := l.awaitsStoreLease(r) && reply.Outcome.GetRefusal().GetCode() != tampv1.RefusalCode_REFUSAL_CODE_THROTTLED
+	if !unleased && l.catalog.Chain().IsSettled(link) {
 		return false
 	}
-	l.withheld = l.hold(l.withheld, withheld{request: *r, reply: reply, link: link, tenure: l.catalog.Chain().GetTenure(), since: l.now})
+	l.withheld = l.hold(l.withheld, withheld{request: *r, reply: reply, link: link, tenure: l.catalog.Chain().GetTenure(), since: l.now, unleased: unleased})
 	return true
 }
 
@@ -60,9 +68,11 @@ func (l *leader) releaseWithheld() {
 	waiting = slices.DeleteFunc(waiting, func(w withheld) bool {
 		settling := w.Command.GetChain() != nil
 		switch {
-		case w.tenure != chain.GetTenure():
+		case w.tenure != chain.GetTenure(), w.unleased && chain.HasLost():
 			// The log that it waited in may have been replaced.
 			again = append(again, w.request)
+		case l.awaitsStoreLease(&w.request):
+			return false
 		case chain.IsSettled(w.link):
 			l.deliver(&w.request, w.reply)
 		case settling && chain.Phase() == chainstate.Lost:

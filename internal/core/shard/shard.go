@@ -113,6 +113,7 @@ func (s *Shard) Outbox() *outbox.Outbox { return s.outbox }
 func (s *Shard) Forward(now time.Duration, from uint64, f *wire.Forward) {
 	s.now = now
 	if s.leader != nil && !s.outvoted() {
+		s.leader.reviewStoreLease()
 		s.leader.receive(from, f)
 		s.loadWanted()
 	}
@@ -137,6 +138,9 @@ func (s *Shard) Readable() *catalog.Catalog {
 	c := s.Current()
 	c.SetOwnLife(s.replica.Generation())
 	c.SetMayBeStale(s.mayBeStale())
+	if c.SetNoStoreLease(""); s.LacksStoreLease() {
+		c.SetNoStoreLease(s.whyNoStoreLease())
+	}
 	return c
 }
 
@@ -151,6 +155,7 @@ func (s *Shard) Tick(now time.Duration) {
 		s.leader.beat()
 	}
 	if s.leader != nil {
+		s.leader.reviewStoreLease()
 		s.leader.measureLag()
 		s.leader.timeEntry()
 		s.leader.releaseWithheld()
@@ -214,6 +219,8 @@ func (s *Shard) Status() *tampv1.ShardStatus {
 	if status.Chain != nil {
 		s.outbox.Describe(s.now, s.catalog.Settings().GetShipEveryMs(), status.Chain)
 		s.describeFirstLook(status.Chain)
+		s.describeStoreLease(status.Chain)
+		status.Chain.LeftStoreAfter = s.catalog.LeftStoreAfter()
 	}
 	status.Replaying, status.Level = s.replay.underWay(r), s.catalog.Level()
 	if s.leader != nil {
@@ -302,6 +309,7 @@ func (m machine) Lead(term uint64) {
 	m.leader, m.outbox.Term = newLeader(m.Shard, term), term
 	m.leader.owesEntry = raised
 	m.leader.reviewLapse()
+	m.leader.reviewStoreLease()
 	m.dispatcher.SetTime(m.now)
 	m.dispatcher.Lead()
 }

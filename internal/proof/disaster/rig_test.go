@@ -30,6 +30,8 @@ const (
 	patience = 3 * time.Minute
 	// Within this a cluster that may delete, claim or write a link has done so several times over.
 	aWhile = 5 * time.Second
+	// Every recovery waits out the store lease, so it is short unless a test says otherwise.
+	storeLease = 3 * time.Second
 )
 
 var keys = local.Credentials{AccessKey: storetest.AccessKey, SecretKey: storetest.SecretKey}
@@ -88,6 +90,7 @@ func start(t *testing.T, config local.Config) *rig {
 	r := &rig{store: newStore(t)}
 	config.Settings = cmp.Or(config.Settings, &tampv1.Settings{})
 	config.Settings.Store, config.Settings.DeleteDelayMs, config.Settings.ShipEveryMs = r.store.location(), 1, cmp.Or(config.Settings.ShipEveryMs, 200)
+	config.Settings.StoreLeaseMs = cmp.Or(config.Settings.StoreLeaseMs, new(uint64(storeLease.Milliseconds())))
 	config.MetadataOnly, config.Credentials, config.WorkerArgs = true, keys, []string{"--slots", "2"}
 	var err error
 	r.Cluster, err = local.Start(ctx, config)

@@ -30,6 +30,7 @@ func startChores(h *host) {
 	c, log := hostAgent(h), h.logger()
 	config := h.plan.shipping
 	config.Writer, config.MayClaim, config.Replaying = h.String(), c.refuseCopy, &h.refereeing
+	config.Lookout = h.lookout
 	all := roster.Chores(c, config, h.plan.genesis, h.group.id, c, h.desk, h.openHostBucket, log)
 	confirmed := func(context.Context) (time.Time, error) { return h.storeClock(), nil }
 	if h.plan.ageing {

@@ -346,6 +346,7 @@ func (c *client) read(request *check.Read, done func(*check.Read)) {
 			c.reach("listing refused")
 			return func() *check.Read { return nil }
 		}
+		h.noteAnswer("lists a table")
 		t := cat.Table(name)
 		if t == nil {
 			return func() *check.Read { return request }

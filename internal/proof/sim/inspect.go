@@ -39,6 +39,8 @@ type group struct {
 	closedAt, closedSince time.Duration
 	// fullSince is when it began to hold back leases for a full store, or 0.
 	fullSince time.Duration
+	// unleasedSince is when its leader lost the store lease, or 0.
+	unleasedSince time.Duration
 	// adoptedThrough is the index by which it last took a state from a store.
 	adoptedThrough uint64
 	// adoptedAs is the incarnation that it then began, which tells a replay of that entry from another adoption.
@@ -108,6 +110,7 @@ func (h *host) inspect() {
 	h.inspectMove(before)
 	h.inspectClosure()
 	h.inspectRoom()
+	h.inspectStoreLease()
 	if now.State != before.State || now.Term != before.Term || now.Recovery != before.Recovery {
 		h.logf("%v is now %+v", h, now)
 		if h.leads() {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/chores/checks"
+	"github.com/quarrystone/tamp/internal/chores/shipper"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/core/door"
 	"github.com/quarrystone/tamp/internal/core/pace"
@@ -61,6 +62,7 @@ type server struct {
 	desk     *checks.Desk
 	// refereeing belongs to the process, since a routine that a crash stops never clears it.
 	refereeing atomic.Bool
+	lookout    *shipper.Lookout
 }
 
 // A host runs one replica.
@@ -142,7 +144,7 @@ func (w *world) boot(n *node) {
 	}
 	w.logf("history %d, node %d boots", w.id, n.id)
 	s := &server{process: &process{world: w}, node: n, hosts: make([]*host, len(n.disks))}
-	n.server = s
+	n.server, s.lookout = s, s.newLookout()
 	s.desk = checks.NewDesk(agent{s}.Now, rowBytes)
 	s.door = door.New(n.id, w.Uint64()|1, w.plan.genesis.GetShards(), s)
 	s.door.CrowdedAt -= w.plan.ballast
@@ -347,6 +349,7 @@ func (h *host) Report(to uint64, r *wire.Report) {
 			h.checker.NoteGrant(h.now, reply.Outcome.GetTableId(), granted)
 		}
 	}
+	h.noteAnswers(r)
 	data, from := h.encode(r), h.node.id
 	h.send(from, to, func(peer *server) {
 		peer.door.Report(peer.clock(), from, decode[wire.Report](h.world, data))

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -40,9 +41,10 @@ func (o *operator) ask(record *check.Admin, cmd *wire.Command, done func(*wire.O
 			o.ask(record, cmd, done)
 			return
 		}
-		// A shard takes no write from an override until its takeover, nor from a cold start until its first look. A client tries again.
+		// A shard takes no write from an override until its takeover, nor from a cold start until its first look, nor without its store lease. A client tries again.
 		closed := slices.ContainsFunc(o.groups, func(g *group) bool { return g.closedAt >= sent }) ||
-			outcome.GetRefusal().GetReason() == catalog.AwaitFirstLook().GetRefusal().GetReason()
+			outcome.GetRefusal().GetReason() == catalog.AwaitFirstLook().GetRefusal().GetReason() ||
+			strings.Contains(outcome.GetRefusal().GetReason(), "store lease")
 		if refusal := outcome.GetRefusal(); closed && refusal.GetCode() == tampv1.RefusalCode_REFUSAL_CODE_THROTTLED {
 			o.reach("call held back after an override")
 			o.after(time.Duration(refusal.GetRetryAfterMs())*ms, func() { o.ask(record, cmd, done) })

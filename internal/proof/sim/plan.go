@@ -23,6 +23,8 @@ type plan struct {
 	choreSpeed int64
 	// checking says that workers offer to check outputs, and slowChecks that many of those take about as long as their leases.
 	checking, slowChecks bool
+	// workersLook says that a worker lists the store for coordinators that cannot.
+	workersLook bool
 	// pageSize is that of the listings whose code leaves it to the store.
 	pageSize int
 	// ballast crowds every door, and lag slows what the first node sends.

@@ -93,6 +93,7 @@ func (h *host) inspectChain() {
 		}
 	}
 	h.inspectFloor(before)
+	h.noteSuccession(before)
 	if c := h.shard.Catalog(); h.leads() {
 		if h.group.id == catalog.ClusterShard {
 			h.store = h.storeAt(c.Settings().GetStore())

@@ -34,6 +34,9 @@ type universe struct {
 	wasFull bool
 	// jumped is the most that jumps of monotonic clocks can have added to shard time.
 	jumped time.Duration
+	// looksHinderedAt is the last time at which a look at a store may have been held up, or failed.
+	looksHinderedAt time.Duration
+	successions     []*succession
 	ledger
 	// outputsOf holds, for each file that a job has read, the outputs of all its attempts. It spans the histories,
 	// since one may delete the inputs of a job that another committed.

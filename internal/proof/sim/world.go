@@ -67,6 +67,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	w.plan = w.drawPlan()
 	w.plan.curated = seed%4 == 3
 	w.plan.checking = seed%3 != 0
+	w.plan.planStoreLease(seed)
 	return w
 }
 

@@ -23,6 +23,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores/checks"
 	"github.com/quarrystone/tamp/internal/chores/retention"
 	"github.com/quarrystone/tamp/internal/chores/roster"
+	"github.com/quarrystone/tamp/internal/chores/shipper"
 	"github.com/quarrystone/tamp/internal/node"
 	"github.com/quarrystone/tamp/internal/server/intake"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -40,6 +41,10 @@ type Service struct {
 	Clock *retention.Clock
 	// Checks is where this node's collectors find workers to read outputs.
 	Checks *checks.Desk
+	// Lookout renews the store leases of this node's replicas.
+	Lookout *shipper.Lookout
+	// lookers are the workers that list the store for this node if it cannot.
+	lookers lookers
 
 	tampv1.UnimplementedTampServer
 	node         *node.Node
@@ -61,6 +66,7 @@ type Service struct {
 // New returns the service of a node, which need not be in a cluster yet.
 func New(n *node.Node, certificate func() Certificate, log *slog.Logger) *Service {
 	s := &Service{node: n, certificate: certificate, log: log, Checks: checks.NewDesk(time.Now, s3store.MaxSmallCheckBytes)}
+	s.Lookout = s.newLookout()
 	s.Clock = retention.NewClock(s.otherClocks)
 	return s
 }

@@ -30,6 +30,12 @@ func (s *Service) CheckOutputs(stream tampv1.Tamp_CheckOutputsServer) error {
 		}
 	})
 	defer checker.Leave()
+	looker := &workerLooker{}
+	if offer.GetOffersLooks() {
+		var leave func()
+		looker, leave = s.lookers.add()
+		defer leave()
+	}
 
 	ended := make(chan error, 1)
 	go func() {
@@ -42,12 +48,19 @@ func (s *Service) CheckOutputs(stream tampv1.Tamp_CheckOutputsServer) error {
 			for _, result := range request.GetResults() {
 				checker.Report(result)
 			}
+			for _, result := range request.GetLookResults() {
+				looker.report(result)
+			}
 		}
 	}()
 	for {
 		select {
 		case err := <-ended:
 			return err
+		case look := <-looker.asked:
+			if err := stream.Send(&tampv1.CheckOutputsResponse{Looks: []*tampv1.StoreLook{look}}); err != nil {
+				return err
+			}
 		case check := <-granted:
 			response := &tampv1.CheckOutputsResponse{Checks: []*tampv1.Check{check}}
 			for range len(granted) {

@@ -282,7 +282,7 @@ func (s *Service) ownCredentials(ctx context.Context, id uint32, req *tampv1.Lis
 
 func credentialsIn(c *catalog.Catalog) *tampv1.CredentialList {
 	list := c.Credentials()
-	return &tampv1.CredentialList{Credentials: list.GetCredentials(), Stamp: list.GetStamp(), Incarnation: c.Incarnation(), EndedIncarnations: c.EndedIncarnations(), Lost: c.Chain().HasLost() || c.RefuseIfStale() != nil}
+	return &tampv1.CredentialList{Credentials: list.GetCredentials(), Stamp: list.GetStamp(), Incarnation: c.Incarnation(), EndedIncarnations: c.EndedIncarnations(), Lost: c.Chain().HasLost() || c.RefuseBeforeFirstLook() != nil}
 }
 
 // LocalCredentials returns the list in this node's replica of shard 0, which may be behind, or nil.

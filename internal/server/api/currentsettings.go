@@ -31,7 +31,7 @@ func (s *Service) readSettings(ctx context.Context, unproven bool) (*tampv1.Sett
 			var refusal *wire.Outcome
 			err := s.readShard(ctx, shard, func(c *catalog.Catalog) {
 				if settings, refusal = c.Settings(), c.RefuseSettings(); refusal == nil && !unproven {
-					refusal = c.RefuseIfStale()
+					refusal = c.RefuseBeforeFirstLook()
 				}
 			})
 			if err != nil || refusal == nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/cluster"
 	"github.com/quarrystone/tamp/internal/core/door"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -17,6 +18,9 @@ import (
 func (s *Service) Configure(ctx context.Context, req *tampv1.ConfigureRequest) (*tampv1.Settings, error) {
 	if value := wire.TrialField(req.GetSettings()); wire.Level > wire.ReleaseLevel && value != 0 {
 		return s.configureTrial(ctx, value)
+	}
+	if err := rules.CheckStoreLeaseConsent(req.GetSettings(), req.GetAcceptDataLoss()); err != nil {
+		return nil, badRequest(err)
 	}
 	if req.Settings != nil {
 		req.Settings.StoreFence, req.Settings.StoreMove = 0, nil

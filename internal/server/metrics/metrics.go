@@ -151,6 +151,9 @@ func (s sink) leader(shard *tampv1.ShardStatus, replicas int) {
 	s.gauge("unsaved_seconds", "The age of the oldest change that is not yet in the store.", float64(chain.GetUnsettledMs())/1000)
 	s.gauge("unsaved_bytes", "The size of the log since that change.", float64(chain.GetUnsettledBytes()))
 	s.gauge("saving_is_late", "1 if changes are overdue in the store, or the shard cannot use the store. It then deletes nothing.", one(chain.GetLate()))
+	s.gauge("store_lease_ended", "1 if the shard serves no table, because no member or worker has lately found the store to be its own.",
+		one(chain.GetNoStoreLease() != "" && !chain.GetAwaitsPredecessor()))
+	s.gauge("store_lease_left_seconds", "How long the shard serves unless its store lease is renewed. 0 if it has none, or needs none.", float64(chain.GetStoreLeaseLeftMs())/1000)
 	s.gauge("store_is_foreign", "1 if another copy of the cluster has continued its history in the store, or its folders are copies.",
 		one(slices.Contains([]tampv1.ChainPhase{chainstate.Lost, chainstate.Halted, chainstate.Copy}, chain.GetPhase())))
 	s.gauge("unsalvaged_ingests", "Acknowledged ingests that a takeover has left out, and that wait for a salvage.", float64(shard.UnsalvagedIngests))

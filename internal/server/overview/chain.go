@@ -1,6 +1,7 @@
 package overview
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -15,6 +16,7 @@ import (
 
 // chainWarnings says once, for all shards, what keeps the cluster's history from the store.
 func chainWarnings(all []*tampv1.ShardStatus) (warnings []string) {
+	warnings = storeLeaseWarnings(all)
 	var late []uint32
 	var worst *tampv1.ChainStatus
 	var unsettledBytes uint64
@@ -59,6 +61,23 @@ func chainWarnings(all []*tampv1.ShardStatus) (warnings []string) {
 		text += fmt.Sprintf(" The cause: %s.", worst.GetTrouble())
 	}
 	return append(warnings, text+` See "Changes are not reaching the store" in the runbook.`)
+}
+
+// storeLeaseWarnings names the shards that serve no table for want of the lease, once for each of the two causes.
+func storeLeaseWarnings(all []*tampv1.ShardStatus) (warnings []string) {
+	for _, afterRecovery := range []bool{false, true} {
+		var waiting []uint32
+		var why string
+		for _, s := range all {
+			if chain := s.GetChain(); chain.GetNoStoreLease() != "" && chain.GetAwaitsPredecessor() == afterRecovery {
+				waiting, why = append(waiting, s.Shard), cmp.Or(why, chain.GetNoStoreLease())
+			}
+		}
+		if len(waiting) > 0 {
+			warnings = append(warnings, fmt.Sprintf(`Reads and writes wait in %s. %s See "The store lease has ended" in the runbook.`, shards(waiting), sentence(why)))
+		}
+	}
+	return warnings
 }
 
 func sentence(text string) string { return strings.ToUpper(text[:1]) + text[1:] + "." }

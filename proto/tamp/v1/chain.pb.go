@@ -185,9 +185,17 @@ type ChainStatus struct {
 	// Only in shard 0: how many backups from the starts of recoveries are past the count, and wait to be deleted.
 	OverdueRecoveryBackups uint32 `protobuf:"varint,33,opt,name=overdue_recovery_backups,json=overdueRecoveryBackups,proto3" json:"overdue_recovery_backups,omitempty"`
 	// The leader serves no table until it has looked at the store.
-	AwaitsLook    bool `protobuf:"varint,70,opt,name=awaits_look,json=awaitsLook,proto3" json:"awaits_look,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AwaitsLook bool `protobuf:"varint,70,opt,name=awaits_look,json=awaitsLook,proto3" json:"awaits_look,omitempty"`
+	// Why this replica has no store lease, and so serves no table. It is empty if the replica has one, or needs none.
+	NoStoreLease string `protobuf:"bytes,670,opt,name=no_store_lease,json=noStoreLease,proto3" json:"no_store_lease,omitempty"`
+	// How long its store lease lasts unless it is renewed. It is 0 if the replica has none, or needs none.
+	StoreLeaseLeftMs uint64 `protobuf:"varint,671,opt,name=store_lease_left_ms,json=storeLeaseLeftMs,proto3" json:"store_lease_left_ms,omitempty"`
+	// After a recovery, the shard waits for the store lease of the cluster that had the store to end.
+	AwaitsPredecessor bool `protobuf:"varint,672,opt,name=awaits_predecessor,json=awaitsPredecessor,proto3" json:"awaits_predecessor,omitempty"`
+	// The last link that the shard named before it last left a store. A store whose head is no later lacks all commits since.
+	LeftStoreAfter string `protobuf:"bytes,673,opt,name=left_store_after,json=leftStoreAfter,proto3" json:"left_store_after,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ChainStatus) Reset() {
@@ -332,6 +340,34 @@ func (x *ChainStatus) GetAwaitsLook() bool {
 	return false
 }
 
+func (x *ChainStatus) GetNoStoreLease() string {
+	if x != nil {
+		return x.NoStoreLease
+	}
+	return ""
+}
+
+func (x *ChainStatus) GetStoreLeaseLeftMs() uint64 {
+	if x != nil {
+		return x.StoreLeaseLeftMs
+	}
+	return 0
+}
+
+func (x *ChainStatus) GetAwaitsPredecessor() bool {
+	if x != nil {
+		return x.AwaitsPredecessor
+	}
+	return false
+}
+
+func (x *ChainStatus) GetLeftStoreAfter() string {
+	if x != nil {
+		return x.LeftStoreAfter
+	}
+	return ""
+}
+
 var File_proto_tamp_v1_chain_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_chain_proto_rawDesc = "" +
@@ -340,7 +376,7 @@ const file_proto_tamp_v1_chain_proto_rawDesc = "" +
 	"\x05Rival\x12\x12\n" +
 	"\x04link\x18\x01 \x01(\tR\x04link\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\tR\x06writer\x12\"\n" +
-	"\rsince_unix_ms\x18\x03 \x01(\x04R\vsinceUnixMs\"\x95\x04\n" +
+	"\rsince_unix_ms\x18\x03 \x01(\x04R\vsinceUnixMs\"\xc7\x05\n" +
 	"\vChainStatus\x12)\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x13.tamp.v1.ChainPhaseR\x05phase\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
@@ -361,7 +397,11 @@ const file_proto_tamp_v1_chain_proto_rawDesc = "" +
 	"\bleft_for\x18  \x01(\tR\aleftFor\x128\n" +
 	"\x18overdue_recovery_backups\x18! \x01(\rR\x16overdueRecoveryBackups\x12\x1f\n" +
 	"\vawaits_look\x18F \x01(\bR\n" +
-	"awaitsLook*\xd6\x01\n" +
+	"awaitsLook\x12%\n" +
+	"\x0eno_store_lease\x18\x9e\x05 \x01(\tR\fnoStoreLease\x12.\n" +
+	"\x13store_lease_left_ms\x18\x9f\x05 \x01(\x04R\x10storeLeaseLeftMs\x12.\n" +
+	"\x12awaits_predecessor\x18\xa0\x05 \x01(\bR\x11awaitsPredecessor\x12)\n" +
+	"\x10left_store_after\x18\xa1\x05 \x01(\tR\x0eleftStoreAfter*\xd6\x01\n" +
 	"\n" +
 	"ChainPhase\x12\x14\n" +
 	"\x10CHAIN_PHASE_OPEN\x10\x00\x12\x14\n" +

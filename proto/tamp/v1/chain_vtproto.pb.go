@@ -100,6 +100,43 @@ func (m *ChainStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.LeftStoreAfter) > 0 {
+		i -= len(m.LeftStoreAfter)
+		copy(dAtA[i:], m.LeftStoreAfter)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LeftStoreAfter)))
+		i--
+		dAtA[i] = 0x2a
+		i--
+		dAtA[i] = 0x8a
+	}
+	if m.AwaitsPredecessor {
+		i--
+		if m.AwaitsPredecessor {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2a
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.StoreLeaseLeftMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoreLeaseLeftMs))
+		i--
+		dAtA[i] = 0x29
+		i--
+		dAtA[i] = 0xf8
+	}
+	if len(m.NoStoreLease) > 0 {
+		i -= len(m.NoStoreLease)
+		copy(dAtA[i:], m.NoStoreLease)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NoStoreLease)))
+		i--
+		dAtA[i] = 0x29
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.AwaitsLook {
 		i--
 		if m.AwaitsLook {
@@ -329,6 +366,20 @@ func (m *ChainStatus) SizeVT() (n int) {
 	}
 	if m.AwaitsLook {
 		n += 3
+	}
+	l = len(m.NoStoreLease)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.StoreLeaseLeftMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StoreLeaseLeftMs))
+	}
+	if m.AwaitsPredecessor {
+		n += 3
+	}
+	l = len(m.LeftStoreAfter)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -956,6 +1007,109 @@ func (m *ChainStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AwaitsLook = bool(v != 0)
+		case 670:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoStoreLease", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NoStoreLease = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 671:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreLeaseLeftMs", wireType)
+			}
+			m.StoreLeaseLeftMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoreLeaseLeftMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 672:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsPredecessor", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsPredecessor = bool(v != 0)
+		case 673:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeftStoreAfter", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LeftStoreAfter = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

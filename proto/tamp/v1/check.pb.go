@@ -26,8 +26,11 @@ type CheckOutputsRequest struct {
 	// In the first request: how many checks the worker takes at once from this node. At most 1,024 are used.
 	Slots uint32 `protobuf:"varint,1,opt,name=slots,proto3" json:"slots,omitempty"`
 	// In the first request: it checks only tables whose names start with this.
-	Tables        string         `protobuf:"bytes,2,opt,name=tables,proto3" json:"tables,omitempty"`
-	Results       []*CheckResult `protobuf:"bytes,3,rep,name=results,proto3" json:"results,omitempty"`
+	Tables  string         `protobuf:"bytes,2,opt,name=tables,proto3" json:"tables,omitempty"`
+	Results []*CheckResult `protobuf:"bytes,3,rep,name=results,proto3" json:"results,omitempty"`
+	// In the first request: the worker also lists the store for a node that cannot.
+	OffersLooks   bool               `protobuf:"varint,670,opt,name=offers_looks,json=offersLooks,proto3" json:"offers_looks,omitempty"`
+	LookResults   []*StoreLookResult `protobuf:"bytes,671,rep,name=look_results,json=lookResults,proto3" json:"look_results,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -83,9 +86,25 @@ func (x *CheckOutputsRequest) GetResults() []*CheckResult {
 	return nil
 }
 
+func (x *CheckOutputsRequest) GetOffersLooks() bool {
+	if x != nil {
+		return x.OffersLooks
+	}
+	return false
+}
+
+func (x *CheckOutputsRequest) GetLookResults() []*StoreLookResult {
+	if x != nil {
+		return x.LookResults
+	}
+	return nil
+}
+
 type CheckOutputsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Checks        []*Check               `protobuf:"bytes,1,rep,name=checks,proto3" json:"checks,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Checks []*Check               `protobuf:"bytes,1,rep,name=checks,proto3" json:"checks,omitempty"`
+	// Only for a worker that offers looks.
+	Looks         []*StoreLook `protobuf:"bytes,670,rep,name=looks,proto3" json:"looks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -123,6 +142,13 @@ func (*CheckOutputsResponse) Descriptor() ([]byte, []int) {
 func (x *CheckOutputsResponse) GetChecks() []*Check {
 	if x != nil {
 		return x.Checks
+	}
+	return nil
+}
+
+func (x *CheckOutputsResponse) GetLooks() []*StoreLook {
+	if x != nil {
+		return x.Looks
 	}
 	return nil
 }
@@ -278,17 +304,207 @@ func (x *CheckResult) GetFailed() bool {
 	return false
 }
 
+// A StoreLook asks for the names of some objects. A node that cannot reach the store renews its store lease by them.
+type StoreLook struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unique within the stream.
+	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// List this very store, after getting the request, and through no cache.
+	Store  *Store        `protobuf:"bytes,2,opt,name=store,proto3" json:"store,omitempty"`
+	Ranges []*StoreRange `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// Nobody waits longer for the result.
+	WaitMs        uint64 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreLook) Reset() {
+	*x = StoreLook{}
+	mi := &file_proto_tamp_v1_check_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreLook) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreLook) ProtoMessage() {}
+
+func (x *StoreLook) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_check_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreLook.ProtoReflect.Descriptor instead.
+func (*StoreLook) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_check_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StoreLook) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *StoreLook) GetStore() *Store {
+	if x != nil {
+		return x.Store
+	}
+	return nil
+}
+
+func (x *StoreLook) GetRanges() []*StoreRange {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+func (x *StoreLook) GetWaitMs() uint64 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+// The objects whose paths start with a prefix, and sort after a path.
+type StoreRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Prefix        string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	After         string                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreRange) Reset() {
+	*x = StoreRange{}
+	mi := &file_proto_tamp_v1_check_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreRange) ProtoMessage() {}
+
+func (x *StoreRange) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_check_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreRange.ProtoReflect.Descriptor instead.
+func (*StoreRange) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_check_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *StoreRange) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *StoreRange) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+type StoreLookResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Every object in the ranges. If there are more than 10,000, the look fails.
+	Paths []string `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"`
+	// Why the look failed, if it did.
+	Error         string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreLookResult) Reset() {
+	*x = StoreLookResult{}
+	mi := &file_proto_tamp_v1_check_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreLookResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreLookResult) ProtoMessage() {}
+
+func (x *StoreLookResult) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_check_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreLookResult.ProtoReflect.Descriptor instead.
+func (*StoreLookResult) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_check_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *StoreLookResult) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *StoreLookResult) GetPaths() []string {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+func (x *StoreLookResult) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
 var File_proto_tamp_v1_check_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_check_proto_rawDesc = "" +
 	"\n" +
-	"\x19proto/tamp/v1/check.proto\x12\atamp.v1\x1a\x1bproto/tamp/v1/cluster.proto\"s\n" +
+	"\x19proto/tamp/v1/check.proto\x12\atamp.v1\x1a\x1bproto/tamp/v1/cluster.proto\"\xd5\x01\n" +
 	"\x13CheckOutputsRequest\x12\x14\n" +
 	"\x05slots\x18\x01 \x01(\rR\x05slots\x12\x16\n" +
 	"\x06tables\x18\x02 \x01(\tR\x06tables\x12.\n" +
-	"\aresults\x18\x03 \x03(\v2\x14.tamp.v1.CheckResultR\aresults\">\n" +
+	"\aresults\x18\x03 \x03(\v2\x14.tamp.v1.CheckResultR\aresults\x12\"\n" +
+	"\foffers_looks\x18\x9e\x05 \x01(\bR\voffersLooks\x12<\n" +
+	"\flook_results\x18\x9f\x05 \x03(\v2\x18.tamp.v1.StoreLookResultR\vlookResults\"i\n" +
 	"\x14CheckOutputsResponse\x12&\n" +
-	"\x06checks\x18\x01 \x03(\v2\x0e.tamp.v1.CheckR\x06checks\"\x89\x01\n" +
+	"\x06checks\x18\x01 \x03(\v2\x0e.tamp.v1.CheckR\x06checks\x12)\n" +
+	"\x05looks\x18\x9e\x05 \x03(\v2\x12.tamp.v1.StoreLookR\x05looks\"\x89\x01\n" +
 	"\x05Check\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x05store\x18\x02 \x01(\v2\x0e.tamp.v1.StoreR\x05store\x12\x12\n" +
@@ -299,7 +515,20 @@ const file_proto_tamp_v1_check_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\aR\bchecksum\x12\x16\n" +
-	"\x06failed\x18\x04 \x01(\bR\x06failedB2Z0github.com/quarrystone/tamp/proto/tamp/v1;tampv1b\x06proto3"
+	"\x06failed\x18\x04 \x01(\bR\x06failed\"\x87\x01\n" +
+	"\tStoreLook\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
+	"\x05store\x18\x02 \x01(\v2\x0e.tamp.v1.StoreR\x05store\x12+\n" +
+	"\x06ranges\x18\x03 \x03(\v2\x13.tamp.v1.StoreRangeR\x06ranges\x12\x17\n" +
+	"\await_ms\x18\x04 \x01(\x04R\x06waitMs\":\n" +
+	"\n" +
+	"StoreRange\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\"M\n" +
+	"\x0fStoreLookResult\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
+	"\x05paths\x18\x02 \x03(\tR\x05paths\x12\x14\n" +
+	"\x05error\x18\x03 \x01(\tR\x05errorB2Z0github.com/quarrystone/tamp/proto/tamp/v1;tampv1b\x06proto3"
 
 var (
 	file_proto_tamp_v1_check_proto_rawDescOnce sync.Once
@@ -313,23 +542,30 @@ func file_proto_tamp_v1_check_proto_rawDescGZIP() []byte {
 	return file_proto_tamp_v1_check_proto_rawDescData
 }
 
-var file_proto_tamp_v1_check_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_proto_tamp_v1_check_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_proto_tamp_v1_check_proto_goTypes = []any{
 	(*CheckOutputsRequest)(nil),  // 0: tamp.v1.CheckOutputsRequest
 	(*CheckOutputsResponse)(nil), // 1: tamp.v1.CheckOutputsResponse
 	(*Check)(nil),                // 2: tamp.v1.Check
 	(*CheckResult)(nil),          // 3: tamp.v1.CheckResult
-	(*Store)(nil),                // 4: tamp.v1.Store
+	(*StoreLook)(nil),            // 4: tamp.v1.StoreLook
+	(*StoreRange)(nil),           // 5: tamp.v1.StoreRange
+	(*StoreLookResult)(nil),      // 6: tamp.v1.StoreLookResult
+	(*Store)(nil),                // 7: tamp.v1.Store
 }
 var file_proto_tamp_v1_check_proto_depIdxs = []int32{
 	3, // 0: tamp.v1.CheckOutputsRequest.results:type_name -> tamp.v1.CheckResult
-	2, // 1: tamp.v1.CheckOutputsResponse.checks:type_name -> tamp.v1.Check
-	4, // 2: tamp.v1.Check.store:type_name -> tamp.v1.Store
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6, // 1: tamp.v1.CheckOutputsRequest.look_results:type_name -> tamp.v1.StoreLookResult
+	2, // 2: tamp.v1.CheckOutputsResponse.checks:type_name -> tamp.v1.Check
+	4, // 3: tamp.v1.CheckOutputsResponse.looks:type_name -> tamp.v1.StoreLook
+	7, // 4: tamp.v1.Check.store:type_name -> tamp.v1.Store
+	7, // 5: tamp.v1.StoreLook.store:type_name -> tamp.v1.Store
+	5, // 6: tamp.v1.StoreLook.ranges:type_name -> tamp.v1.StoreRange
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_check_proto_init() }
@@ -344,7 +580,7 @@ func file_proto_tamp_v1_check_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_tamp_v1_check_proto_rawDesc), len(file_proto_tamp_v1_check_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -299,7 +299,10 @@ type Settings struct {
 	BalancerPaused *bool `protobuf:"varint,150,opt,name=balancer_paused,json=balancerPaused,proto3,oneof" json:"balancer_paused,omitempty"`
 	// The cluster has the safe defaults: a worker's result must name its inputs, and every table that is imported or restored gets
 	// TableSpec.safe_defaults. A new cluster starts so. An upgraded one is changed over by "tamp upgrade defaults", and cannot change back.
-	SafeDefaults  bool `protobuf:"varint,720,opt,name=safe_defaults,json=safeDefaults,proto3" json:"safe_defaults,omitempty"`
+	SafeDefaults bool `protobuf:"varint,720,opt,name=safe_defaults,json=safeDefaults,proto3" json:"safe_defaults,omitempty"`
+	// The store lease: how long the cluster serves after it last found the store to be its own. A recovery waits this long.
+	// Unset means 30 s. 0 turns it off, which needs accept_data_loss. Configure leaves it as it is unless it is set. From level 5.
+	StoreLeaseMs  *uint64 `protobuf:"varint,670,opt,name=store_lease_ms,json=storeLeaseMs,proto3,oneof" json:"store_lease_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -446,6 +449,13 @@ func (x *Settings) GetSafeDefaults() bool {
 	return false
 }
 
+func (x *Settings) GetStoreLeaseMs() uint64 {
+	if x != nil && x.StoreLeaseMs != nil {
+		return *x.StoreLeaseMs
+	}
+	return 0
+}
+
 // The latest change of the store's endpoint.
 type StoreMove struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -570,7 +580,7 @@ type Genesis struct {
 	RestoredFrom string `protobuf:"bytes,50,opt,name=restored_from,json=restoredFrom,proto3" json:"restored_from,omitempty"`
 	// Leaves that state's credentials valid, but for those revoked since. Otherwise all are revoked.
 	KeepCredentials bool `protobuf:"varint,51,opt,name=keep_credentials,json=keepCredentials,proto3" json:"keep_credentials,omitempty"`
-	// A restore needs this, since it takes the store from the cluster that has used it.
+	// A restore needs this, since it takes the store from the cluster that has used it. So does turning the store lease off.
 	AcceptDataLoss bool `protobuf:"varint,240,opt,name=accept_data_loss,json=acceptDataLoss,proto3" json:"accept_data_loss,omitempty"`
 	// Set for a clone, as CheckClone gives it. The cluster serves once the parent keeps that backup for it, and Takeover has loaded it.
 	ClonedFrom *Parent `protobuf:"bytes,290,opt,name=cloned_from,json=clonedFrom,proto3" json:"cloned_from,omitempty"`
@@ -2684,7 +2694,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"encryption\x18d \x01(\tR\n" +
 	"encryption\x12%\n" +
-	"\x0eencryption_key\x18e \x01(\tR\rencryptionKey\"\xf6\x04\n" +
+	"\x0eencryption_key\x18e \x01(\tR\rencryptionKey\"\xb5\x05\n" +
 	"\bSettings\x12\x19\n" +
 	"\blease_ms\x18\x01 \x01(\x04R\aleaseMs\x12&\n" +
 	"\x0fdelete_delay_ms\x18\x02 \x01(\x04R\rdeleteDelayMs\x12*\n" +
@@ -2704,8 +2714,10 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"store_move\x18\xf1\x01 \x01(\v2\x12.tamp.v1.StoreMoveR\tstoreMove\x12-\n" +
 	"\x0fbalancer_paused\x18\x96\x01 \x01(\bH\x00R\x0ebalancerPaused\x88\x01\x01\x12$\n" +
-	"\rsafe_defaults\x18\xd0\x05 \x01(\bR\fsafeDefaultsB\x12\n" +
-	"\x10_balancer_pausedJ\x04\bd\x10g\"r\n" +
+	"\rsafe_defaults\x18\xd0\x05 \x01(\bR\fsafeDefaults\x12*\n" +
+	"\x0estore_lease_ms\x18\x9e\x05 \x01(\x04H\x01R\fstoreLeaseMs\x88\x01\x01B\x12\n" +
+	"\x10_balancer_pausedB\x11\n" +
+	"\x0f_store_lease_msJ\x04\bd\x10g\"r\n" +
 	"\tStoreMove\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12$\n" +
 	"\x0eold_store_gone\x18\x02 \x01(\bR\foldStoreGone\x12#\n" +

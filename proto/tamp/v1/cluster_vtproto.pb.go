@@ -134,6 +134,13 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.StoreLeaseMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.StoreLeaseMs))
+		i--
+		dAtA[i] = 0x29
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.StoreMove != nil {
 		size, err := m.StoreMove.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2460,6 +2467,9 @@ func (m *Settings) SizeVT() (n int) {
 		l = m.StoreMove.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.StoreLeaseMs != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.StoreLeaseMs))
+	}
 	if m.SafeDefaults {
 		n += 3
 	}
@@ -3916,6 +3926,26 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 670:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreLeaseMs", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StoreLeaseMs = &v
 		case 720:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SafeDefaults", wireType)

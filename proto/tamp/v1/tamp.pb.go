@@ -2277,9 +2277,11 @@ type ConfigureRequest struct {
 	// With a new endpoint: give up the files and backups that it lacks. Otherwise such a move is refused.
 	AllowMissing bool `protobuf:"varint,240,opt,name=allow_missing,json=allowMissing,proto3" json:"allow_missing,omitempty"`
 	// With a new endpoint: move though the present store cannot record that. It is told later, if it comes back.
-	OldStoreGone  bool `protobuf:"varint,241,opt,name=old_store_gone,json=oldStoreGone,proto3" json:"old_store_gone,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OldStoreGone bool `protobuf:"varint,241,opt,name=old_store_gone,json=oldStoreGone,proto3" json:"old_store_gone,omitempty"`
+	// Turning the store lease off needs this. A cluster that is cut off from the store can then acknowledge writes that its successor lacks.
+	AcceptDataLoss bool `protobuf:"varint,670,opt,name=accept_data_loss,json=acceptDataLoss,proto3" json:"accept_data_loss,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ConfigureRequest) Reset() {
@@ -2329,6 +2331,13 @@ func (x *ConfigureRequest) GetAllowMissing() bool {
 func (x *ConfigureRequest) GetOldStoreGone() bool {
 	if x != nil {
 		return x.OldStoreGone
+	}
+	return false
+}
+
+func (x *ConfigureRequest) GetAcceptDataLoss() bool {
+	if x != nil {
+		return x.AcceptDataLoss
 	}
 	return false
 }
@@ -2730,11 +2739,12 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"empty_root\x18\x03 \x01(\bR\temptyRoot\"\x16\n" +
 	"\x14FinishUpgradeRequest\"-\n" +
 	"\x15FinishUpgradeResponse\x12\x14\n" +
-	"\x05level\x18\x01 \x01(\rR\x05level\"\x94\x01\n" +
+	"\x05level\x18\x01 \x01(\rR\x05level\"\xbf\x01\n" +
 	"\x10ConfigureRequest\x12-\n" +
 	"\bsettings\x18\x01 \x01(\v2\x11.tamp.v1.SettingsR\bsettings\x12$\n" +
 	"\rallow_missing\x18\xf0\x01 \x01(\bR\fallowMissing\x12%\n" +
-	"\x0eold_store_gone\x18\xf1\x01 \x01(\bR\foldStoreGoneJ\x04\bd\x10e\"\xa5\x01\n" +
+	"\x0eold_store_gone\x18\xf1\x01 \x01(\bR\foldStoreGone\x12)\n" +
+	"\x10accept_data_loss\x18\x9e\x05 \x01(\bR\x0eacceptDataLossJ\x04\bd\x10e\"\xa5\x01\n" +
 	"\x0fOverrideRequest\x12\x19\n" +
 	"\bmoved_to\x18\x02 \x01(\tR\amovedTo\x12$\n" +
 	"\x0eold_store_gone\x18\x03 \x01(\bR\foldStoreGone\x12#\n" +

@@ -2179,6 +2179,18 @@ func (m *ConfigureRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptDataLoss {
+		i--
+		if m.AcceptDataLoss {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x29
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.OldStoreGone {
 		i--
 		if m.OldStoreGone {
@@ -3282,6 +3294,9 @@ func (m *ConfigureRequest) SizeVT() (n int) {
 		n += 3
 	}
 	if m.OldStoreGone {
+		n += 3
+	}
+	if m.AcceptDataLoss {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -8497,6 +8512,26 @@ func (m *ConfigureRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OldStoreGone = bool(v != 0)
+		case 670:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptDataLoss", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptDataLoss = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

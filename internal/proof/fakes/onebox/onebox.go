@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -27,6 +28,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/shard"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
 )
 
 // Endpoint is that of a cluster's first store.
@@ -37,6 +39,8 @@ type Options struct {
 	// LacksStore, if it is set, says whether a member is cut off from every store.
 	LacksStore      func(member uint64) bool
 	Members, Shards uint32
+	// Lookout may change each member's, as to give it other clocks or a worker.
+	Lookout func(member uint64, l *shipper.Lookout)
 	// Level is this release's unless it is set.
 	Level uint32
 	// Settings override a delete delay of 3 s, leases of an hour, and one backup a day.
@@ -56,6 +60,14 @@ type Options struct {
 	bare bool
 }
 
+// WithoutStoreLease is for tests of what a cluster does while it serves on beside a store that is down or wrong. It may do
+// that for as long as its lease lasts, and for ever once an operator has turned the lease off.
+func (o Options) WithoutStoreLease() Options {
+	o.Settings = cmp.Or(proto.CloneOf(o.Settings), &tampv1.Settings{})
+	o.Settings.StoreLeaseMs = new(uint64(0))
+	return o
+}
+
 // A Cluster is one history of a cluster.
 type Cluster struct {
 	T       *testing.T
@@ -66,6 +78,7 @@ type Cluster struct {
 	options Options
 	began   time.Time
 	stop    func()
+	cutOff  atomic.Bool
 
 	mu sync.Mutex
 	// By shard, and then by member.
@@ -154,7 +167,11 @@ func (im Image) Start(t *testing.T) *Cluster {
 			c.turn(func() { c.eachUp(func(h *host) { h.shard.Tick(c.now()) }) })
 		}
 	})
-	c.eachUp(func(h *host) { running.Go(func() { c.runChores(ctx, h) }) })
+	lookouts := map[uint64]*shipper.Lookout{}
+	for _, member := range c.Genesis.GetMembers() {
+		lookouts[member.GetId()] = c.newLookout(member.GetId(), lookouts)
+	}
+	c.eachUp(func(h *host) { running.Go(func() { c.runChores(ctx, h, lookouts[h.member]) }) })
 	return c
 }
 
@@ -167,14 +184,46 @@ func (c *Cluster) boot(h *host) {
 	h.shard, h.down = shard.New(c.now(), cfg, boot, h), false
 }
 
-func (c *Cluster) runChores(ctx context.Context, h *host) {
+// newLookout has a member borrow the first one's looks, and ask the others that reach the store.
+func (c *Cluster) newLookout(member uint64, all map[uint64]*shipper.Lookout) *shipper.Lookout {
+	l := shipper.NewLookout()
+	if member != 1 {
+		l.Lender = func() shipper.Lender {
+			return func(context.Context) (*wire.Sighting, error) { return all[1].Lend(), nil }
+		}
+	}
+	l.Helpers = func() (helpers []shipper.Looker) {
+		for _, other := range c.Genesis.GetMembers() {
+			if c.options.LacksStore != nil && other.GetId() != member && !c.options.LacksStore(other.GetId()) {
+				helpers = append(helpers, c.LookAtStore)
+			}
+		}
+		return helpers
+	}
+	if c.options.Lookout != nil {
+		c.options.Lookout(member, l)
+	}
+	return l
+}
+
+// LookAtStore is a shipper.Looker that no member's lack of the store hinders.
+func (c *Cluster) LookAtStore(ctx context.Context, look *tampv1.StoreLook) ([]string, error) {
+	store, err := c.Open(look.GetStore())
+	if err != nil {
+		return nil, err
+	}
+	return s3store.Look(ctx, store, look)
+}
+
+func (c *Cluster) runChores(ctx context.Context, h *host, lookout *shipper.Lookout) {
 	cfg := shipper.DefaultConfig()
+	cfg.Lookout = lookout
 	if cfg.Writer = fmt.Sprint("n", h.member); c.options.Shipper != nil {
 		c.options.Shipper(&cfg)
 	}
 	runner := chores.Runner{Env: cmp.Or[chores.Env](c.options.Env, chores.Machine{}), Shard: h, Log: slog.New(slog.DiscardHandler)}
 	open := func(config *tampv1.Store) (*Store, error) {
-		if c.options.LacksStore != nil && c.options.LacksStore(h.member) {
+		if c.cutOff.Load() || c.options.LacksStore != nil && c.options.LacksStore(h.member) {
 			return nil, ErrDown
 		}
 		return c.Open(config)
@@ -189,6 +238,9 @@ func (c *Cluster) Open(config *tampv1.Store) (*Store, error) {
 	}
 	return nil, fmt.Errorf("there is no store at %s", config.GetEndpoint())
 }
+
+// CutOff keeps this cluster's members, and no other cluster's, from every store, or ends that.
+func (c *Cluster) CutOff(cut bool) { c.cutOff.Store(cut) }
 
 // Stop is a power cut.
 func (c *Cluster) Stop() { c.stop() }

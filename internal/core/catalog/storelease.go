@@ -1,0 +1,74 @@
+package catalog
+
+import (
+	"time"
+
+	"github.com/quarrystone/tamp/internal/core/chainstate"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// The store lease keeps a cluster that is cut off from serving beside its successor. The shipper's README has its rules.
+// The catalog holds only its length and a recovery's wait. Each replica holds its own lease, outside the replicated state.
+
+// StoreLeaseLength returns how long a look at the store lets a replica serve. It is 0 if the replica needs no lease:
+//   - the lease is off, or the level is too low for it;
+//   - the shard has never named a link, so that no recovery can go on from it;
+//   - its phase refuses every call already, with a better reason.
+func (c *Catalog) StoreLeaseLength() time.Duration {
+	if c.chain.GetNamed() == 0 || c.Level() < wire.Level5 || !c.chain.MayRead() {
+		return 0
+	}
+	return c.chain.LeaseLength(c.Settings())
+}
+
+// SetNoStoreLease says, before a read, why this replica has no store lease. It is empty if the replica may serve.
+func (c *Catalog) SetNoStoreLease(why string) { c.noLease = why }
+
+// AwaitStoreLease returns the refusal of a call to a replica that has none.
+func AwaitStoreLease(why string) *wire.Outcome {
+	return wire.Throttle(phaseRetryMs, `%s. If this lasts, see "tamp status"`, why)
+}
+
+// NeedsStoreLease is NeedsFirstLook, except that the lease's own setting can be changed without one.
+func NeedsStoreLease(cmd *wire.Command) bool {
+	if s := cmd.GetConfigure().GetSettings(); s != nil && s.SizeVT() == (&tampv1.Settings{Revision: s.Revision, StoreLeaseMs: s.StoreLeaseMs}).SizeVT() {
+		return false
+	}
+	return NeedsFirstLook(cmd)
+}
+
+// levelOfSettings returns the level that a change of the settings needs.
+func levelOfSettings(req *tampv1.ConfigureRequest) uint32 {
+	if s := req.GetSettings(); s != nil && s.StoreLeaseMs != nil {
+		return wire.Level5
+	}
+	return 0
+}
+
+// followStoreLease follows a change of the settings from these.
+func (c *Catalog) followStoreLease(old *tampv1.Settings) {
+	if from, to := chainstate.LeaseMs(old), chainstate.LeaseMs(c.Settings()); from != to && c.HasStore() && c.Level() >= wire.Level5 {
+		c.chain = c.chain.ChangeLease(from, to)
+	}
+}
+
+// awaitPredecessor is part of a takeover, and is given the settings of the history that it goes on from. A clone starts a
+// chain of its own, and so has nobody to wait for. Nor does a restore wait if its operator has turned the lease off.
+func (c *Catalog) awaitPredecessor(history *tampv1.Settings) {
+	if c.Level() >= wire.Level5 && c.chain.LastNamed() != "" && chainstate.LeaseMs(c.Settings()) != 0 {
+		c.chain = c.chain.AwaitPredecessor(chainstate.LeaseMs(history))
+	}
+}
+
+// LeftStoreAfter returns the last link that the shard named before it last left a store, or "".
+func (c *Catalog) LeftStoreAfter() string {
+	return max(lastMove.get(c).GetLink(), c.Recovery().GetLeft().GetLink())
+}
+
+// suspectStore follows the news of a rollback.
+func (c *Catalog) suspectStore() {
+	if c.Level() >= wire.Level5 && chainstate.LeaseMs(c.Settings()) != 0 {
+		c.chain = c.chain.Suspect()
+	}
+}
