@@ -25,7 +25,7 @@ const (
 // A CheckFunc reads a check's object, and returns how many bytes it found, and their CRC32C. Its context ends with the lease.
 type CheckFunc func(context.Context, *tampv1.Check) (bytes int64, checksum uint32, err error)
 
-// A LookFunc lists the store for a coordinator that cannot, as s3store.Look does.
+// A LookFunc lists the store for a coordinator that cannot, as s3store.Store.Look does.
 type LookFunc func(context.Context, *tampv1.StoreLook) (paths []string, err error)
 
 // CheckOutputs offers every node to read the outputs of merges before their inputs are deleted, up to slots at once for each.

@@ -16,6 +16,11 @@ type Walker interface {
 }
 
 // Look returns the paths that a coordinator asks for, to renew its store lease.
+func (s *Store) Look(ctx context.Context, look *tampv1.StoreLook) (paths []string, err error) {
+	return Look(ctx, s, look)
+}
+
+// Look is [Store.Look] for any store that lists its objects.
 func Look(ctx context.Context, store Walker, look *tampv1.StoreLook) (paths []string, err error) {
 	for _, r := range look.GetRanges() {
 		err := store.WalkAfter(ctx, r.GetPrefix(), r.GetAfter(), func(object Entry) {

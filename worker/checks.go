@@ -8,18 +8,24 @@ import (
 
 	"github.com/quarrystone/tamp/client"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
-	"github.com/quarrystone/tamp/s3store"
 )
 
 // Reading an output on one connection takes about as long as merging it did. So one check for each slot would only just keep up.
 const checksPerSlot = 2
 
 // A CheckingStore lets a worker read outputs for the coordinators, just before they delete the inputs. An s3store.Store is one.
-// If it is an s3store.Walker too, the worker also renews the cluster's store lease when the coordinators cannot reach the store.
 type CheckingStore interface {
 	MovableStore
 	// Sum reads up to limit bytes of an object, and returns their number and their CRC32C. It must use no cache.
 	Sum(ctx context.Context, path string, limit int64) (bytes int64, checksum uint32, err error)
+}
+
+// A LookingStore also lets a worker list the store for coordinators that cannot reach it, so that the cluster keeps its store
+// lease. An s3store.Store is one.
+type LookingStore interface {
+	CheckingStore
+	// Look returns the path of every object in some ranges. It must use no cache.
+	Look(ctx context.Context, look *tampv1.StoreLook) (paths []string, err error)
 }
 
 // checkForCluster runs until ctx ends. Checks have slots of their own, so they never wait for a merge.
@@ -49,7 +55,7 @@ func (w *worker) checkForCluster(ctx context.Context, c *client.Client, mergeSlo
 
 // lookIn returns nil for a store that cannot list its objects.
 func lookIn(store CheckingStore) client.LookFunc {
-	if _, lists := store.(s3store.Walker); !lists {
+	if _, lists := store.(LookingStore); !lists {
 		return nil
 	}
 	return func(ctx context.Context, look *tampv1.StoreLook) ([]string, error) {
@@ -57,11 +63,11 @@ func lookIn(store CheckingStore) client.LookFunc {
 		if err != nil {
 			return nil, err
 		}
-		at, lists := moved.(s3store.Walker)
+		at, lists := moved.(LookingStore)
 		if !lists {
 			return nil, errors.New("the store that At returned cannot list its objects")
 		}
-		return s3store.Look(ctx, at, look)
+		return at.Look(ctx, look)
 	}
 }
 
