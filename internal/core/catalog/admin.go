@@ -79,6 +79,7 @@ func (c *Catalog) createTable(spec *tampv1.TableSpec, importName string) *wire.O
 	if spec.Iceberg != nil {
 		spec.Iceberg = overlay(&tampv1.Iceberg{KeepMs: defaultKeepMs, Strict: c.Level() >= wire.Level4 && spec.Restoring == ""}, spec.Iceberg)
 	}
+	spec.SafeDefaults = c.startsSafe(spec, importName)
 	t := c.Table(spec.GetName())
 	switch {
 	case t != nil && !proto.Equal(t.spec, t.asCreated(spec)):
@@ -104,7 +105,7 @@ func (c *Catalog) createTable(spec *tampv1.TableSpec, importName string) *wire.O
 // asCreated gives the spec of a repeated creation what Tamp has since set in the table's.
 func (t *Table) asCreated(spec *tampv1.TableSpec) *tampv1.TableSpec {
 	spec = overlay(spec, &tampv1.TableSpec{Schema: t.spec.GetSchema()})
-	spec.Downsampling = t.spec.GetDownsampling()
+	spec.Downsampling, spec.SafeDefaults = t.spec.GetDownsampling(), t.spec.GetSafeDefaults()
 	if spec.Iceberg != nil {
 		spec.Iceberg.Strict = t.spec.GetIceberg().GetStrict()
 	}

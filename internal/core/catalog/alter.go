@@ -24,6 +24,9 @@ func init() {
 		check: rules.CheckAlter, table: (*tampv1.AlterTableRequest).GetTable, needsAs: (*Catalog).needsOfAlter, work: (*Catalog).workOfAlter,
 		applyAs: (*Catalog).alterTable,
 		level: func(req *tampv1.AlterTableRequest) uint32 {
+			if req.GetSafeDefaults() {
+				return wire.Level5
+			}
 			if req.GetDropFoundNothing() {
 				return wire.Level4
 			}
@@ -46,7 +49,7 @@ func (c *Catalog) alterTable(cmd *wire.Command, req *tampv1.AlterTableRequest) *
 		c.noteDrop(t, req.GetDrop(), mix(fingerprint, t.deletions.GetLastRequest()))
 		return &wire.Outcome{Table: t.Info(), TotalsLag: t.Tidying()}
 	}
-	spec := overlay(t.spec, &tampv1.TableSpec{Policy: req.GetPolicy(), FormatOptions: req.GetFormatOptions(), Schema: req.GetSchema()})
+	spec := overlay(t.spec, &tampv1.TableSpec{Policy: req.GetPolicy(), FormatOptions: req.GetFormatOptions(), Schema: req.GetSchema(), SafeDefaults: req.GetSafeDefaults()})
 	spec.Iceberg = t.published(req.GetIceberg(), c.Level())
 	spec = c.downsampledAs(t, spec, req.GetDownsampling())
 	if req.GetRestored() {

@@ -21,6 +21,12 @@ func init() {
 		gate:  (*Catalog).RefuseWrite,
 		check: rules.CheckCreateTable, grows: true, apply: (*Catalog).createUnlessDropped,
 		table: func(req *tampv1.CreateTableRequest) string { return req.GetSpec().GetName() },
+		level: func(req *tampv1.CreateTableRequest) uint32 {
+			if req.GetSpec().GetSafeDefaults() {
+				return wire.Level5
+			}
+			return 0
+		},
 	})
 	register[*wire.Command_DropTable]((*wire.Command).GetDropTable, command[*tampv1.DropTableRequest]{
 		gate:  (*Catalog).RefuseWrite,

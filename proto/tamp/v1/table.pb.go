@@ -267,7 +267,10 @@ type TableSpec struct {
 	// Set if the table is published to Iceberg engines.
 	Iceberg *Iceberg `protobuf:"bytes,450,opt,name=iceberg,proto3" json:"iceberg,omitempty"`
 	// Unset if the table has never been downsampled. It is set by AlterTable: a table that is created with one has it paused.
-	Downsampling  *Downsampling `protobuf:"bytes,400,opt,name=downsampling,proto3" json:"downsampling,omitempty"`
+	Downsampling *Downsampling `protobuf:"bytes,400,opt,name=downsampling,proto3" json:"downsampling,omitempty"`
+	// Set by Tamp, on every new table: it has the safe defaults. A listing whose range may start inside a window is then refused.
+	// A table of an earlier release gets this from "tamp upgrade defaults".
+	SafeDefaults  bool `protobuf:"varint,720,opt,name=safe_defaults,json=safeDefaults,proto3" json:"safe_defaults,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -363,6 +366,13 @@ func (x *TableSpec) GetDownsampling() *Downsampling {
 		return x.Downsampling
 	}
 	return nil
+}
+
+func (x *TableSpec) GetSafeDefaults() bool {
+	if x != nil {
+		return x.SafeDefaults
+	}
+	return false
 }
 
 type Table struct {
@@ -1455,7 +1465,7 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\x06weight\x18F \x01(\rR\x06weight\x12\x19\n" +
 	"\bpurge_ms\x18G \x01(\x04R\apurgeMs\x12*\n" +
 	"\x11max_backlog_bytes\x18H \x01(\x04R\x0fmaxBacklogBytesB\x0e\n" +
-	"\f_own_planner\"\xd9\x02\n" +
+	"\f_own_planner\"\xff\x02\n" +
 	"\tTableSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06format\x18\x02 \x01(\tR\x06format\x121\n" +
@@ -1466,7 +1476,8 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\x06schema\x18\x06 \x01(\tR\x06schema\x12\x1c\n" +
 	"\trestoring\x18x \x01(\tR\trestoring\x12+\n" +
 	"\aiceberg\x18\xc2\x03 \x01(\v2\x10.tamp.v1.IcebergR\aiceberg\x12:\n" +
-	"\fdownsampling\x18\x90\x03 \x01(\v2\x15.tamp.v1.DownsamplingR\fdownsampling\"\x9f\v\n" +
+	"\fdownsampling\x18\x90\x03 \x01(\v2\x15.tamp.v1.DownsamplingR\fdownsampling\x12$\n" +
+	"\rsafe_defaults\x18\xd0\x05 \x01(\bR\fsafeDefaults\"\x9f\v\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x04spec\x18\x02 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\x18\n" +

@@ -138,6 +138,18 @@ func (m *TableSpec) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SafeDefaults {
+		i--
+		if m.SafeDefaults {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2d
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Iceberg != nil {
 		size, err := m.Iceberg.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1214,6 +1226,9 @@ func (m *TableSpec) SizeVT() (n int) {
 		l = m.Iceberg.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SafeDefaults {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2135,6 +2150,26 @@ func (m *TableSpec) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 720:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SafeDefaults", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SafeDefaults = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

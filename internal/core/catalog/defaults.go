@@ -1,0 +1,32 @@
+package catalog
+
+import (
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// The safe defaults are rules that refuse what earlier releases let pass. An upgrade must not stop running workers, readers and
+// writers, so a table or a cluster has those rules only if it is marked. New ones are marked from the start, and
+// "tamp upgrade defaults" marks the others. See journal/safe-defaults.md.
+
+// HasSafeDefaults reports whether the cluster is marked.
+func (c *Catalog) HasSafeDefaults() bool { return c.Settings().GetSafeDefaults() }
+
+// FirstSettings returns the settings with which a cluster's shards start. A new cluster has the safe defaults.
+// A restore and a clone stand in for an earlier cluster, and serve its workers, so they keep what that cluster had.
+func FirstSettings(genesis *tampv1.Genesis) *tampv1.Settings {
+	if genesis.GetLevel() < wire.Level5 || genesis.GetRestoredFrom() != "" || genesis.GetClonedFrom() != nil {
+		return genesis.GetSettings()
+	}
+	return overlay(genesis.GetSettings(), &tampv1.Settings{SafeDefaults: true})
+}
+
+// startsSafe reports whether a table that is being created is marked. One that is restored or imported has readers already,
+// so it stays as it was until the cluster changes over. After that, every table is marked, and none can be overlooked.
+func (c *Catalog) startsSafe(spec *tampv1.TableSpec, importName string) bool {
+	if c.Level() < wire.Level5 {
+		return false
+	}
+	isCopy := spec.GetRestoring() != "" || importName != ""
+	return !isCopy || spec.GetSafeDefaults() || c.HasSafeDefaults()
+}
