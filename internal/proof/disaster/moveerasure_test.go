@@ -30,7 +30,8 @@ func TestRowsAreNotErasedWhileTheCopyOfABucketHasTheirFile(t *testing.T) {
 	}
 	r.await("status to count the file", func() bool { return r.totals().GetEarlierUploads() == 1 })
 	r.tamp("salvage", "--remove-uploads", "--yes")
-	if !isErased() || len(other.paths(file)) > 0 {
+	r.awaitDeletion("t", "erased")
+	if len(other.paths(file)) > 0 {
 		t.Errorf("the store has %v, and the deletions are:\n%s", other.paths(file), r.tamp("table", "deletions", "t"))
 	}
 }

@@ -1,0 +1,155 @@
+package disaster
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/quarrystone/tamp/internal/dev/local"
+)
+
+// awaitDeletion ends all backups and releases all imported files, as time and an operator would, until a table's deletions say something.
+func (r *rig) awaitDeletion(table, text string) {
+	r.await("the deletions to say "+text, func() bool {
+		for _, id := range r.backups() {
+			r.tamp("backup", "delete", id)
+		}
+		r.tamp("unneeded", "release", "--yes")
+		return strings.Contains(r.tamp("table", "deletions", table), text)
+	})
+}
+
+func (r *rig) deleteKey(table, key string) {
+	r.tamp("table", "delete-rows", table, "--key", key, "--yes", "--wait")
+}
+
+// holdersOf returns the objects that have a text, as it is or in any zstd frame.
+func (s *store) holdersOf(text string) (paths []string) {
+	const frameMagic = "\x28\xb5\x2f\xfd"
+	for path, data := range s.contents("") {
+		has := bytes.Contains(data, []byte(text))
+		for _, rest, found := bytes.Cut(data, []byte(frameMagic)); found && !has; _, rest, found = bytes.Cut(rest, []byte(frameMagic)) {
+			frame, _ := zstd.NewReader(io.MultiReader(strings.NewReader(frameMagic), bytes.NewReader(rest)), zstd.WithDecoderConcurrency(1))
+			plain, _ := io.ReadAll(frame) // A hash follows the frame.
+			frame.Close()
+			has = bytes.Contains(plain, []byte(text))
+		}
+		if has {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
+
+const personalKey = "zq8Xv1kLp0Wm7RtY3bNc@example.com"
+
+// A restart moves a table's runs into a segment. The other tables' runs then keep that segment, and the freed record in it, alive.
+func TestAnErasedKeyIsInNoObjectOfTheStore(t *testing.T) {
+	r := start(t, threeNodes)
+	for _, table := range r.createTables(4) {
+		r.add(table, "other", 1)
+	}
+	r.add(r.createTable("t"), personalKey, 1)
+	r.awaitShipped()
+	r.restart()
+	r.awaitShipped()
+	must(t, r.AddWorkers(1))
+	r.deleteKey("t", personalKey)
+	r.awaitDeletion("t", "erased")
+	if paths := r.store.holdersOf(personalKey); len(paths) > 0 {
+		t.Errorf("the key is called erased, and is in %v", paths)
+	}
+}
+
+func TestAnErasedKeyIsNotInTheChainOfTheTableThatItWasRestoredFrom(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 2})
+	source, restored := tableIn(0), tableIn(1)
+	r.add(r.createTable(source), personalKey, 1)
+	r.tamp("backup", "create")
+	r.tamp("table", "restore", source, "--backup", r.backups()[0], "--as", restored)
+	r.tamp("table", "drop", source, "--yes")
+	must(t, r.AddWorkers(1))
+	r.tamp("resume", restored)
+	r.deleteKey(restored, personalKey)
+	r.awaitDeletion(restored, "erased")
+	if paths := r.store.holdersOf(personalKey); len(paths) > 0 {
+		t.Errorf("the key is called erased, and is in %v", paths)
+	}
+}
+
+func TestRowsAreNotErasedInABucketThatWillNotSayWhetherItHasVersioning(t *testing.T) {
+	r := start(t, oneNode)
+	r.store.watch(func(request *http.Request) bool { return request.URL.Query().Has("versioning") })
+	r.add(r.createTable("t"), "alice", 1)
+	must(t, r.AddWorkers(1))
+	r.deleteKey("t", "alice")
+	r.awaitDeletion("t", "will not say")
+	r.store.unblock()
+	r.awaitDeletion("t", "erased")
+}
+
+func TestRowsAreNotErasedWhileACopyOfTheBucketKeepsAReleasedFile(t *testing.T) {
+	const imported = "old/1.sst"
+	r := start(t, oneNode)
+	r.add(r.createTable("source"), "alice", 1)
+	path := r.liveFiles("source")[0]
+	copiedEarly := contents{imported: r.store.contents(path)[path]}
+	r.store.put(copiedEarly)
+	r.tamp("table", "create", "t")
+	r.tamp("import", "--prefix", "old", "--table", "t")
+	r.tamp("resume", "t")
+	must(t, r.AddWorkers(1))
+	r.deleteKey("t", "alice")
+	r.awaitDeletion("t", "erased")
+	other := r.store.copy()
+	other.put(copiedEarly)
+	r.tamp(other.move()...)
+	r.awaitDeletion("t", fmt.Sprintf("the imported file %q", imported))
+	other.remove(imported)
+	r.awaitDeletion("t", "erased")
+}
+
+// The file is of the present epoch, so no count of earlier uploads has it.
+func TestRowsAreNotErasedWhileACopyOfTheBucketKeepsAFileThatIsYetToBeSwept(t *testing.T) {
+	r := start(t, oneNode)
+	r.add(r.createTable("t"), personalKey, 1)
+	r.awaitShipped()
+	copiedEarly := r.store.contents("")
+	must(t, r.AddWorkers(1))
+	r.deleteKey("t", personalKey)
+	r.awaitDeletion("t", "erased")
+	other := r.store.copy()
+	other.put(copiedEarly)
+	r.tamp(other.move()...)
+	r.awaitDeletion("t", "erased")
+	if paths := other.holdersOf(personalKey); len(paths) > 0 {
+		t.Errorf("the key is called erased, and is in %v", paths)
+	}
+}
+
+func TestRowsAreNoLongerErasedOnceARollbackOfTheStoreIsNoticed(t *testing.T) {
+	r := start(t, oneNode)
+	r.add(r.createTable("t"), personalKey, 1)
+	r.awaitShipped()
+	earlier := r.store.contents("")
+	must(t, r.AddWorkers(1))
+	r.deleteKey("t", personalKey)
+	r.awaitDeletion("t", "erased")
+	r.store.rollBack(earlier)
+	r.awaitDeletion("t", "--remove-uploads")
+	r.await("the erasure", func() bool {
+		_, _ = r.run("", "salvage", "--remove-uploads", "--yes") // It is refused until the shard has a turn again.
+		for _, id := range r.backups() {
+			r.tamp("backup", "delete", id)
+		}
+		return strings.Contains(r.tamp("table", "deletions", "t"), "erased")
+	})
+	if paths := r.store.holdersOf(personalKey); len(paths) > 0 {
+		t.Errorf("the key is called erased, and is in %v", paths)
+	}
+}
