@@ -22,6 +22,9 @@ type ImportOptions struct {
 	DryRun bool
 	// SkipStoreCheck takes the manifest's word for each object's size, rows and keys. Parquet files' columns are read all the same, unless an export gives them.
 	SkipStoreCheck bool
+	// IgnorePathColumns takes a manifest's Parquet file though its path has a folder name=value, and it has no column of that name.
+	// For a folder, see Folder.IgnorePathColumns.
+	IgnorePathColumns bool
 	// Progress is optional.
 	Progress ProgressFunc
 }
@@ -30,6 +33,9 @@ type ImportOptions struct {
 type ImportReport struct {
 	// Files counts those that were added, and FilesBefore those that an earlier import had added.
 	Files, FilesBefore int
+	// Copies counts those of Files that are copies, made to add the columns of their paths. They are in CopiesFolder.
+	Copies       int
+	CopiesFolder string
 	// Tables are in the manifest's order.
 	Tables []ImportedTable
 }
@@ -58,13 +64,19 @@ func (c Cluster) Import(ctx context.Context, o ImportOptions) (ImportReport, err
 		return ImportReport{}, fmt.Errorf("nothing was changed: %w", err)
 	}
 	all, fresh := countFiles(tables)
+	report := ImportReport{Files: fresh, FilesBefore: all - fresh}
+	if t := tables[0]; t.copies != nil {
+		report.Copies, report.CopiesFolder = len(t.copies.among(t)), t.copies.folder
+	}
 	if !o.DryRun {
+		if err := tables[0].copies.write(ctx, conn, tables[0], o.Progress); err != nil {
+			return ImportReport{}, marked{ErrUnfinished, err}
+		}
 		done := o.Progress.counter(StepImport, fresh)
 		if err := eachTable(ctx, tables, func(ctx context.Context, t *importing) error { return t.sendChecked(ctx, conn, done) }); err != nil {
 			return ImportReport{}, marked{ErrUnfinished, err}
 		}
 	}
-	report := ImportReport{Files: fresh, FilesBefore: all - fresh}
 	for _, t := range tables {
 		report.Tables = append(report.Tables, ImportedTable{
 			Name: t.Name, GaveUp: t.unfinished != nil && t.givesUp, Uncompared: t.uncompared, Retention: t.retention, ManifestRetention: t.Retention,
@@ -86,9 +98,10 @@ func (o ImportOptions) plan(ctx context.Context, conn *connection) (_ []*importi
 		return nil, err
 	}
 	var inspected *tampv1.TableSpec
+	var copied *copies
 	if o.Folder != nil {
 		made := &bytes.Buffer{}
-		if inspected, err = o.Folder.writeManifest(ctx, conn, made, o.Progress); err != nil {
+		if inspected, copied, err = o.Folder.writeManifest(ctx, conn, made, o.Progress); err != nil {
 			return nil, err
 		}
 		o.Manifest = made
@@ -110,7 +123,7 @@ func (o ImportOptions) plan(ctx context.Context, conn *connection) (_ []*importi
 		}
 	}
 	if err == nil && inspected != nil {
-		tables[0].spec = inspected
+		tables[0].spec, tables[0].copies = inspected, copied
 	} else if err == nil && conn.HasStore() {
 		err = checkObjects(ctx, conn, tables, o.SkipStoreCheck, o.Progress)
 	}
@@ -131,7 +144,7 @@ func (o ImportOptions) read(conn *connection) ([]*importing, error) {
 	}
 	tables := make([]*importing, len(read))
 	for i, t := range read {
-		tables[i] = &importing{Table: t, edited: o.Edited, importName: t.ImportName()}
+		tables[i] = &importing{Table: t, edited: o.Edited, ignoresPaths: o.IgnorePathColumns, importName: t.ImportName()}
 	}
 	return tables, err
 }

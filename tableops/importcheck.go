@@ -54,6 +54,7 @@ func checkObjects(ctx context.Context, conn *connection, tables []*importing, on
 		}
 		inspectors[i] = newInspector(store, t.spec)
 		inspectors[i].droppedAtSource, inspectors[i].exported, inspectors[i].sameMergeRule = t.droppedAtSource(), t.Whole, t.Whole && !t.edited
+		inspectors[i].checksPaths = !t.Whole && !t.ignoresPaths
 		for _, run := range t.fresh {
 			decoded := run.Decode()
 			for _, f := range decoded.GetFiles() {

@@ -29,88 +29,153 @@ type Folder struct {
 	Window *int64
 	// NewestByName says that, of files that share keys, the one whose name sorts last is the newest. Numbers in names sort as numbers.
 	NewestByName bool
+	// IgnorePathColumns imports Parquet files as they are. Otherwise a folder named name=value anywhere in a file's path gives
+	// its rows a column, as in Hive, and the table gets a copy of the file that has it.
+	IgnorePathColumns bool
+
+	refusesCopies bool
 }
 
 // WriteManifest writes the manifest that Import would make of a folder, and imports nothing. progress may be nil.
+// It fails with [ErrPathColumns] if the import would make copies, since those do not exist yet.
 func (c Cluster) WriteManifest(ctx context.Context, to io.Writer, folder Folder, progress ProgressFunc) error {
 	conn, err := c.connect(ctx)
-	if err == nil {
-		_, err = folder.writeManifest(ctx, conn, to, progress)
+	if err != nil {
+		return err
 	}
+	folder.refusesCopies = true
+	_, _, err = folder.writeManifest(ctx, conn, to, progress)
 	return err
 }
 
 func (f Folder) folder() string { return strings.TrimSuffix(f.Prefix, "/") + "/" }
 
-// writeManifest reads the footers of the folder's files. It returns the table's spec, with the files' columns.
-func (f Folder) writeManifest(ctx context.Context, conn *connection, to io.Writer, progress ProgressFunc) (*tampv1.TableSpec, error) {
+// writeManifest reads the footers of the folder's files. It returns the table's spec, with the files' columns, and the copies that the manifest names.
+func (f Folder) writeManifest(ctx context.Context, conn *connection, to io.Writer, progress ProgressFunc) (*tampv1.TableSpec, *copies, error) {
 	asking, cancel := conn.Bound(ctx)
 	defer cancel()
 	table, err := conn.GetTable(asking, f.Table)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if !canInspect(table.Spec) {
-		return nil, fmt.Errorf("the format %q is not built in, so its files cannot be read here: write a manifest", table.Spec.Format)
+		return nil, nil, fmt.Errorf("the format %q is not built in, so its files cannot be read here: write a manifest", table.Spec.Format)
 	}
 	store, err := conn.openStore()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer store.Close()
-	folder := f.folder()
-	objects, err := dataObjects(ctx, store, folder, table.Spec)
+	r := &folderReader{Folder: f, conn: conn, store: store, table: table}
+	runs, err := r.readRuns(ctx, progress)
+	if err == nil && table.Spec.MergeRule != tampv1.MergeRule_MERGE_RULE_APPEND_ONLY && !f.NewestByName {
+		err = checkDisjoint(runs)
+	}
 	if err != nil {
-		return nil, err
-	}
-
-	spec, err := conn.WithStoredColumns(ctx, store, table.Spec)
-	if err != nil {
-		return nil, err
-	}
-	inspector, runs := newInspector(store, spec), make([]*tampv1.Run, len(objects))
-	done := progress.counter(StepRead, len(objects))
-	group, reading := errgroup.WithContext(ctx)
-	group.SetLimit(parallelInspections)
-	for i, object := range objects {
-		group.Go(func() error {
-			partition, _ := path.Split(strings.TrimPrefix(object.Path, folder))
-			cell := parquet.Cell{Partition: strings.TrimSuffix(partition, "/"), Window: *cmp.Or(f.Window, new(int64))}
-			var ifNew error
-			file, err := inspector.inspect(reading, object.Path, object.Bytes, func(data io.ReaderAt) (err error) {
-				ifNew = inspector.refuseDropped(reading, data, object.Bytes)
-				if cell, err = parquet.CellOf(reading, spec, data, object.Bytes, cell); err == nil && f.Window != nil && cell.Window != *f.Window {
-					err = fmt.Errorf("its rows are of window %d, not %d", cell.Window, *f.Window)
-				}
-				return err
-			})
-			if err != nil {
-				return fmt.Errorf("%q: %w", object.Path, err)
-			}
-			runs[i] = &tampv1.Run{Partition: cell.Partition, Window: cell.Window, Files: []*tampv1.File{file}}
-			if spec.Format == parquet.Name {
-				if err := cmp.Or(unlessImported(reading, conn, table, runs[i], ifNew), addChecksum(reading, conn, store, table, runs[i])); err != nil {
-					return fmt.Errorf("%q: %w", object.Path, err)
-				}
-			}
-			done(1)
-			return nil
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	if table.Spec.MergeRule != tampv1.MergeRule_MERGE_RULE_APPEND_ONLY && !f.NewestByName {
-		if err := checkDisjoint(runs); err != nil {
-			return nil, err
-		}
+		return nil, nil, err
 	}
 	w := manifest.NewFolderWriter(to, f.NewestByName)
 	_ = w.Table(&tampv1.Table{Spec: table.Spec}, nil) // Finish returns the first error.
 	for _, run := range runs {
 		_ = w.Run(f.Table, run)
 	}
-	return inspector.widened(), w.Finish()
+	return r.inspector.widened(), r.copies, w.Finish()
+}
+
+// A folderReader makes a run of each file in a folder.
+type folderReader struct {
+	Folder
+	conn      *connection
+	store     *s3store.Store
+	table     *tampv1.Table
+	inspector *inspector
+	copies    *copies
+}
+
+func (r *folderReader) readRuns(ctx context.Context, progress ProgressFunc) ([]*tampv1.Run, error) {
+	objects, err := dataObjects(ctx, r.store, r.folder(), r.table.Spec)
+	if err != nil {
+		return nil, err
+	}
+	spec, err := r.conn.WithStoredColumns(ctx, r.store, r.table.Spec)
+	if err != nil {
+		return nil, err
+	}
+	if r.inspector = newInspector(r.store, spec); spec.Format == parquet.Name && !r.IgnorePathColumns {
+		if r.copies, err = findCopies(ctx, r.inspector, copiesFolder(r.conn, r.table.Id), objects); err != nil {
+			return nil, err
+		}
+	}
+	runs, done := make([]*tampv1.Run, len(objects)), progress.counter(StepRead, len(objects))
+	group, reading := errgroup.WithContext(ctx)
+	group.SetLimit(parallelInspections)
+	for i, object := range objects {
+		group.Go(func() (err error) {
+			if o, needsCopy := r.copies.originalAt(object.Path); needsCopy {
+				runs[i], err = r.runOfCopy(reading, o)
+			} else {
+				runs[i], err = r.runOfObject(reading, object)
+			}
+			if err != nil {
+				return fmt.Errorf("%q: %w", object.Path, err)
+			}
+			done(1)
+			return nil
+		})
+	}
+	return runs, group.Wait()
+}
+
+func (r *folderReader) runOfObject(ctx context.Context, object s3store.Entry) (*tampv1.Run, error) {
+	data, err := r.inspector.open(ctx, object.Path, object.Bytes)
+	if err != nil {
+		return nil, err
+	}
+	run, err := r.runOf(ctx, object.Path, object.Path, io.NewSectionReader(data, 0, object.Bytes))
+	if err != nil || r.table.Spec.Format != parquet.Name {
+		return run, err
+	}
+	if err = addChecksum(ctx, r.conn, r.store, r.table, run); err == nil && parquet.HasPathColumns(object.Path) {
+		err = refuseOtherForm(ctx, r.conn, r.table, run, copiesFolder(r.conn, r.table.Id)+object.Path)
+	}
+	return run, err
+}
+
+func (r *folderReader) runOfCopy(ctx context.Context, o original) (*tampv1.Run, error) {
+	if r.refusesCopies {
+		return nil, lacksColumns(o.lack.Names())
+	}
+	file, err := r.copies.open(ctx, r.inspector, o)
+	if err != nil {
+		return nil, err
+	}
+	run, err := r.runOf(ctx, o.Path, file.path, file.data)
+	if err == nil {
+		err = file.addChecksum(ctx, r.store, run.Files[0])
+	}
+	if err != nil {
+		return nil, err
+	}
+	return run, refuseOtherForm(ctx, r.conn, r.table, run, o.Path)
+}
+
+// runOf checks the file that the table is to list under a path, in the place of an object of the folder.
+func (r *folderReader) runOf(ctx context.Context, object, listedPath string, data *io.SectionReader) (*tampv1.Run, error) {
+	partition, _ := path.Split(strings.TrimPrefix(object, r.folder()))
+	cell := parquet.Cell{Partition: strings.TrimSuffix(partition, "/"), Window: *cmp.Or(r.Window, new(int64))}
+	var ifNew error
+	file, err := r.inspector.inspectOpen(ctx, listedPath, data, data.Size(), func(io.ReaderAt) (err error) {
+		ifNew = r.inspector.refuseDropped(ctx, data, data.Size())
+		if cell, err = parquet.CellOf(ctx, r.inspector.spec, data, data.Size(), cell); err == nil && r.Window != nil && cell.Window != *r.Window {
+			err = fmt.Errorf("its rows are of window %d, not %d", cell.Window, *r.Window)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	run := &tampv1.Run{Partition: cell.Partition, Window: cell.Window, Files: []*tampv1.File{file}}
+	return run, unlessImported(ctx, r.conn, r.table, run, ifNew)
 }
 
 // unlessImported returns a refusal that is only for new files. A folder may also have those of earlier imports.
@@ -127,8 +192,8 @@ func unlessImported(ctx context.Context, conn *connection, table *tampv1.Table, 
 // Writers leave these beside their files, and they say nothing about which files count.
 var harmlessObject = regexp.MustCompile(`(^|/)(|_SUCCESS|_metadata|_common_metadata|\.[^/]*\.crc)$`)
 
-// Spark and Hive skip whatever begins so, such as the files of a task that has not committed.
-var hiddenObject = regexp.MustCompile(`(^|/)[._]`)
+// Spark and Hive skip whatever begins so, such as the files of a task that has not committed. A folder such as _day=1 is a partition.
+var hiddenObject = regexp.MustCompile(`(^|/)(\.|_[^/=]*/|_[^/]*$)`)
 
 // dataObjects lists a folder's files by name. It refuses a folder that holds anything else: a database's
 // manifest or a table's log means that some of the files beside it are no longer part of the data.
@@ -139,7 +204,11 @@ func dataObjects(ctx context.Context, store *s3store.Store, folder string, spec 
 	}
 	var objects []s3store.Entry
 	var stranger string
+	var owned error
 	err := store.Walk(ctx, folder, func(object s3store.Entry) {
+		if owned == nil {
+			owned = refuseOwnedObject(object.Path)
+		}
 		switch name := strings.TrimPrefix(object.Path, folder); {
 		case harmlessObject.MatchString(name):
 		case strings.HasSuffix(name, extension) && !hiddenObject.MatchString(name):
@@ -148,9 +217,12 @@ func dataObjects(ctx context.Context, store *s3store.Store, folder string, spec 
 			stranger = cmp.Or(stranger, object.Path)
 		}
 	})
+	if err == nil && owned == nil {
+		owned = refuseOwnedFolder(ctx, store, folder)
+	}
 	switch {
-	case err != nil:
-		return nil, err
+	case err != nil || owned != nil:
+		return nil, cmp.Or(err, owned)
 	case stranger != "":
 		return nil, fmt.Errorf("%q is not a plain %s file. If it is an engine's own record, only that engine knows which files are live: write a manifest from it. Otherwise move it away",
 			stranger, extension)

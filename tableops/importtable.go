@@ -39,6 +39,9 @@ type importing struct {
 	unordered bool
 	// incarnation is the table's when it was first seen. All that was checked, declared or added since rests on that history.
 	incarnation uint32
+	// ignoresPaths is set if names in paths are no columns. copies is nil unless the table imports a folder of Parquet files.
+	ignoresPaths bool
+	copies       *copies
 	// checkedRuns is as in an ImportRequest. It is nil if no other import could make this one wrong.
 	checkedRuns *uint64
 }

@@ -34,6 +34,8 @@ type inspector struct {
 	droppedAtSource []string
 	// exported is set if another table has admitted the files, and sameMergeRule if that is sure to have had this one's.
 	exported, sameMergeRule bool
+	// checksPaths is set if a file must have the columns that its path names.
+	checksPaths bool
 
 	mu sync.Mutex
 	// schema is the table's, with the columns of every Parquet file so far. It is nil until one adds some.
@@ -55,8 +57,14 @@ func (i *inspector) inspect(ctx context.Context, path string, size int64, place 
 	if err != nil {
 		return nil, err
 	}
-	var file *tampv1.File
+	return i.inspectOpen(ctx, path, object, size, place)
+}
+
+func (i *inspector) inspectOpen(ctx context.Context, path string, object io.ReaderAt, size int64, place func(io.ReaderAt) error) (file *tampv1.File, err error) {
 	if i.spec.Format == parquet.Name {
+		if err := i.refusePathColumns(path, object, size); err != nil {
+			return nil, err
+		}
 		var wider *tampv1.TableSpec
 		spec := i.specFor(ctx, object, size)
 		if file, wider, err = parquet.Inspect(spec, object, size); err == nil && wider != spec {
@@ -99,6 +107,9 @@ func (i *inspector) specFor(ctx context.Context, object io.ReaderAt, size int64)
 // inspectColumns is inspect for a Parquet file whose rows and keys are taken on trust.
 func (i *inspector) inspectColumns(ctx context.Context, path string, size int64) error {
 	object, err := i.open(ctx, path, size)
+	if err == nil {
+		err = i.refusePathColumns(path, object, size)
+	}
 	if err != nil {
 		return err
 	}

@@ -49,7 +49,7 @@ func (o ImportOptions) planUndo(ctx context.Context, conn *connection) (tables [
 		if err := t.judgeUndo(ctx, conn); err != nil || t.id == 0 || o.Folder == nil {
 			return err
 		}
-		return o.Folder.checkAllInFolder(ctx, conn)
+		return o.Folder.checkAllInFolder(ctx, conn, t.id)
 	})
 	return slices.DeleteFunc(tables, func(t *importing) bool { return t.id == 0 }), err
 }
@@ -82,10 +82,10 @@ func (t *importing) judgeUndo(ctx context.Context, conn *connection) error {
 	return err
 }
 
-func (f Folder) checkAllInFolder(ctx context.Context, conn *connection) error {
+func (f Folder) checkAllInFolder(ctx context.Context, conn *connection, id uint64) error {
 	err := eachLiveRun(ctx, conn, f.Table, func(run *tampv1.Run) error {
 		for _, file := range run.Files {
-			if !strings.HasPrefix(file.Path, f.folder()) {
+			if !strings.HasPrefix(strings.TrimPrefix(file.Path, copiesFolder(conn, id)), f.folder()) {
 				return fmt.Errorf("table %q also has %q, which is not under %q. An undo takes them all: give a folder that has them all, or a manifest with only the table's spec",
 					f.Table, file.Path, f.folder())
 			}

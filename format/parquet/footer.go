@@ -50,7 +50,7 @@ type element struct {
 
 var errEncrypted = fmt.Errorf("%w: it is encrypted", format.ErrUnsupported)
 
-func readFooter(file io.ReaderAt, size int64) (*fileMetadata, error) {
+func readEncodedFooter(file io.ReaderAt, size int64) ([]byte, error) {
 	var trailer [trailerBytes]byte
 	room := size - int64(len(magic)+trailerBytes)
 	if room < 0 {
@@ -67,7 +67,12 @@ func readFooter(file io.ReaderAt, size int64) (*fileMetadata, error) {
 		return nil, errors.New("it is not a whole Parquet file: it does not end with a footer")
 	}
 	encoded := make([]byte, length)
-	if err := column.ReadAt(file, encoded, size-int64(trailerBytes)-length); err != nil {
+	return encoded, column.ReadAt(file, encoded, size-int64(trailerBytes)-length)
+}
+
+func readFooter(file io.ReaderAt, size int64) (*fileMetadata, error) {
+	encoded, err := readEncodedFooter(file, size)
+	if err != nil {
 		return nil, err
 	}
 	metadata := &fileMetadata{}

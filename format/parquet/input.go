@@ -33,6 +33,8 @@ type input struct {
 	isTamps       bool
 	// rehashed is set if a merge gives its rows other digests than they have in it.
 	rehashed bool
+	// outlivesDeletes is set once a pass that deletes rows has kept any of its own.
+	outlivesDeletes bool
 	// densestRow is what a survey of the pages has found that a row may take, in a part of a large chunk.
 	densestRow int64
 	// distinctPerRow is what a row may add to the dictionary of a column that has only codes, as the survey found.

@@ -82,8 +82,12 @@ func (c *codec) keyTypeOf(name string) (keyType, error) {
 	case f.Kind != columns.Leaf:
 		return keyType{}, fmt.Errorf("its sort column %q is %s, which has no order", name, f.Text())
 	}
+	return keyTypeOfField(f), nil
+}
+
+func keyTypeOfField(f *columns.Field) keyType {
 	first, second, _ := strings.Cut(f.Type.Arguments, ",")
-	return keyType{text: f.Type.String(), physical: f.Type.Physical, annotation: f.Type.Logical, first: first, second: second, width: int(f.Type.Length)}, nil
+	return keyType{text: f.Type.String(), physical: f.Type.Physical, annotation: f.Type.Logical, first: first, second: second, width: int(f.Type.Length)}
 }
 
 func (t keyType) isInteger() bool { return strings.HasPrefix(t.physical, "INT") }

@@ -330,6 +330,7 @@ func (p *pass) takeBatch(group *rowGroup, first, last []byte) error {
 	if winners := p.orders[next.start:][:next.kept]; p.deletes {
 		next.kept = p.putDeletedLast(winners)
 		next.deleted = len(winners) - next.kept
+		noteSurvivors(next.takes, winners[:next.kept])
 		if group.deleted.Rows += uint64(next.deleted); next.deleted > 0 && next.kept > 0 {
 			first, last = p.keyAt(winners[0]), p.keyAt(winners[next.kept-1])
 		}

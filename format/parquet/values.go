@@ -31,15 +31,18 @@ func (p *pass) checkValues(in *input) error {
 func (n *node) isText() bool { return n.kind.Logical == "STRING" || n.kind.Logical == "JSON" }
 
 // checkMixedText follows a merge. If that has put text which is not UTF-8 beside a sound file's rows, it blames a file of the
-// rarer kind, so that the others can merge. A deletion goes on, since its rows would otherwise stay for good.
+// rarer kind, so that the others can merge. A deletion is no exception, unless it takes all that text or all the sound rows.
 func (j *job) checkMixedText(merged *pass) error {
-	if merged.deletes || !slices.ContainsFunc(merged.columns, func(c *passColumn) bool { return c.leaf.isText() && !c.plan.IsUTF8 }) {
+	if !slices.ContainsFunc(merged.columns, func(c *passColumn) bool { return c.leaf.isText() && !c.plan.IsUTF8 }) {
 		return nil
 	}
 	p := &pass{ctx: j.ctx, progress: j.task.Progress, maxItems: merged.maxItems}
 	var sound, unsound []*input
 	var path string
 	for _, in := range j.inputs {
+		if merged.deletes && !in.outlivesDeletes {
+			continue
+		}
 		found := false
 		for _, leaf := range in.leaves {
 			if found || !leaf.isText() {
@@ -65,6 +68,16 @@ func (j *job) checkMixedText(merged *pass) error {
 	}
 	return odd.blame(unfit("%s column %q has text that is not UTF-8, and DuckDB and polars could not read the sound rows that a merge would put beside it; "+
 		`find it with "tamp verify --contents", and delete those rows or replace their cell`, whose, path))
+}
+
+// noteSurvivors takes the places in a batch of the rows that are kept.
+func noteSurvivors(takes []take, kept []uint16) {
+	first := 0
+	for _, t := range takes {
+		isOwn := func(place uint16) bool { return first <= int(place) && int(place) < first+t.rows }
+		t.in.outlivesDeletes = t.in.outlivesDeletes || slices.ContainsFunc(kept, isOwn)
+		first += t.rows
+	}
 }
 
 func hasOtherText(v *column.Vector) bool {

@@ -2,12 +2,10 @@ package parquet_test
 
 import (
 	"bytes"
-	"errors"
 	"strings"
 	"testing"
 
 	"github.com/quarrystone/tamp/format/parquet"
-	"github.com/quarrystone/tamp/internal/proof/known"
 )
 
 func TestStoredTextThatIsNotUTF8IsNotMergedWithSoundRows(t *testing.T) {
@@ -39,20 +37,19 @@ func TestStoredTextThatIsNotUTF8IsNotMergedWithSoundRows(t *testing.T) {
 	}
 }
 
-func TestKnownBugADeletionMergesTextThatIsNotUTF8WithSoundRows(t *testing.T) {
+func TestADeletionDoesNotMergeTextThatIsNotUTF8WithSoundRows(t *testing.T) {
+	t.Parallel()
 	tb := gaugeTable(true)
 	tb.rewrite = nil
 	tb.mustIngest(t, fileOf(t, gauge{Host: "gone"}, gauge{Host: "sound"}), fileOf(t, gauge{Host: "caf\xe9"}))
 	tb.deleteRows(t, "host = 'gone'", "", "")
-	result, err := tb.tryMerge(tb.runs)
-	if err != nil {
-		t.Fatal(err)
+	if _, err := tb.tryMerge(tb.runs); err == nil || !strings.Contains(err.Error(), "text that is not UTF-8") {
+		t.Fatalf("a deletion that would leave both kinds of row gives %v", err)
 	}
-	var wrong error
-	if len(result.Files) == 1 && result.Files[0].Rows == 2 {
-		wrong = errors.New("the sound row is now in a file that DuckDB and polars refuse")
+	tb.deleteRows(t, "host < 'd'", "", "")
+	if result, err := tb.tryMerge(tb.runs); err != nil || len(result.Files) != 1 || result.Files[0].Rows != 1 {
+		t.Errorf("once that text is deleted too, it gives %v and %v", result.Files, err)
 	}
-	known.Bug(t, wrong)
 }
 
 // The catalog doubts a digest only in a table whose schema says so.

@@ -10,11 +10,12 @@ import (
 )
 
 type importCmd struct {
-	Manifest   string `arg:"" optional:"" anyBytes:"" help:"A JSON Lines file, or - for standard input."`
-	DryRun     bool   `commandLineOnly:"" help:"Check everything, and change nothing."`
-	Undo       bool   `commandLineOnly:"" help:"Drop the manifest's tables and free their paths, if nothing has been written to them or merged. No object is deleted."`
-	Edited     bool   `commandLineOnly:"" help:"Take an export whose lines you have changed. Otherwise one with lost, moved or changed lines is refused."`
-	CheckStore bool   `default:"true" negatable:"" commandLineOnly:"" help:"Check each object's size in the store and, in a built-in format, its rows and keys. On by default."`
+	Manifest    string `arg:"" optional:"" anyBytes:"" help:"A JSON Lines file, or - for standard input."`
+	DryRun      bool   `commandLineOnly:"" help:"Check everything, and change nothing."`
+	Undo        bool   `commandLineOnly:"" help:"Drop the manifest's tables and free their paths, if nothing has been written to them or merged. No object is deleted."`
+	Edited      bool   `commandLineOnly:"" help:"Take an export whose lines you have changed. Otherwise one with lost, moved or changed lines is refused."`
+	CheckStore  bool   `default:"true" negatable:"" commandLineOnly:"" help:"Check each object's size in the store and, in a built-in format, its rows and keys. On by default."`
+	PathColumns bool   `default:"true" negatable:"" commandLineOnly:"" help:"A folder named name=value in a Parquet file's path gives its rows a column, as in Hive. On by default."`
 	prefixFlags
 	connectFlags
 }
@@ -49,10 +50,10 @@ func (c *importCmd) Run(ctx context.Context, out *console) error {
 		return usagef("--window, --newest-by-name and --print go with --prefix")
 	}
 	draw, endBars := progressBars(out.stderr)
-	options := tableops.ImportOptions{Edited: c.Edited, DryRun: c.DryRun, SkipStoreCheck: !c.CheckStore, Progress: draw}
+	options := tableops.ImportOptions{Edited: c.Edited, DryRun: c.DryRun, SkipStoreCheck: !c.CheckStore, IgnorePathColumns: !c.PathColumns, Progress: draw}
 	switch c.Manifest {
 	case "":
-		options.Folder = &tableops.Folder{Prefix: c.Prefix, Table: c.Table, Window: c.Window, NewestByName: c.NewestByName}
+		options.Folder = &tableops.Folder{Prefix: c.Prefix, Table: c.Table, Window: c.Window, NewestByName: c.NewestByName, IgnorePathColumns: !c.PathColumns}
 	case "-":
 		options.Manifest = out.stdin
 	default:
@@ -86,9 +87,16 @@ func (c *importCmd) print(out *console, r tableops.ImportReport) {
 	}
 	if c.DryRun {
 		fmt.Fprintf(out.stdout, "The manifest is sound. Would import %s.\n", summary)
+		if r.Copies > 0 {
+			fmt.Fprintf(out.stdout, "Would first copy %s to %s, to add the columns that are only in paths.\n", words.Plural(r.Copies, "file"), r.CopiesFolder)
+		}
 		return
 	}
 	fmt.Fprintf(out.stdout, "Imported %s.\n", summary)
+	if r.Copies > 0 {
+		fmt.Fprintf(out.stdout, "Copied %s to %s, to add the columns that were only in paths. The table does not use the originals, and Tamp will not delete them.\n",
+			words.Plural(r.Copies, "file"), r.CopiesFolder)
+	}
 	for _, t := range r.Tables {
 		if t.GaveUp {
 			fmt.Fprintf(out.stdout, "Gave up on the rest of the unfinished import into %q.\n", t.Name)

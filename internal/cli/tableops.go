@@ -28,6 +28,7 @@ var advice = []struct {
 }{
 	{tableops.ErrStoreUnread, "\nTo import without checking the store, add --no-check-store"},
 	{tableops.ErrUnordered, ". If names tell, add --newest-by-name. Otherwise write a manifest"},
+	{tableops.ErrPathColumns, ". Import the folder with --prefix and without --print. If those names are no columns, add --no-path-columns"},
 	{tableops.ErrMayHideRows, ". If their names say so, add --newest-by-name to --prefix. Otherwise import the older files first, or write a manifest"},
 	{tableops.ErrOtherImport, ". Import that one again first, or take it back with --undo, or give up on its rest by importing a manifest with only the table's spec"},
 	{tableops.ErrRowsGone, `. Or, to do without them, delete the export's "begin" and "end" lines, and import it with --edited`},

@@ -36,7 +36,7 @@ def test_a_folder_is_imported_with_all_its_columns(client: tamp.Client, command:
     with client.snapshot(table) as snapshot:
         assert [file.partition for file in snapshot.files] == ["day=1", "day=2", "day=3"]
         got = snapshot.dataset().to_table().to_pydict()
-    assert got == {"k": [1, 2, 3, 4], "a": ["x", "y", None, None], "b": [None, None, 0.5, None]}
+    assert got == {"k": [1, 2, 3, 4], "a": ["x", "y", None, None], "b": [None, None, 0.5, None], "day": [1, 1, 2, None]}
 
 
 def test_an_import_refuses_files_that_could_not_be_merged(

@@ -52,6 +52,18 @@ def test_a_file_whose_path_is_no_uri_is_rewritten(name: str) -> None:
     assert catalog().load_table(("default", name)).scan().to_arrow().num_rows == 1
 
 
+def test_the_columns_of_an_imported_files_path_reach_engines(name: str) -> None:
+    for k, folder in enumerate(["shop=7/region=us%20west", "shop=8/region=__HIVE_DEFAULT_PARTITION__"]):
+        pq.write_table(pa.table({"id": [k]}), f"tamp/{name}/{folder}/0.parquet", filesystem=store())
+    cli("table", "create", name, "--format", "parquet", "--format-options", '{"sort_by": ["id"]}')
+    cli("import", "--prefix", name, "--table", name)
+    cli("resume", name)
+    cli("table", "alter", name, "--iceberg")
+    rows = [{"id": 0, "shop": 7, "region": "us west"}, {"id": 1, "shop": 8, "region": None}]
+    assert catalog().load_table(("default", name)).scan().to_arrow().sort_by("id").to_pylist() == rows
+    assert sql(f"SELECT * FROM {name} WHERE shop = 7") == rows[:1]
+
+
 def test_polars_takes_the_stores_endpoint_from_a_loads_config(name: str, monkeypatch: pytest.MonkeyPatch) -> None:
     rows = pa.table({"id": [1]})
     publish(name, rows.schema)

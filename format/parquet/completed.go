@@ -1,0 +1,235 @@
+package parquet
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/apache/arrow-go/v18/arrow"
+	footer "github.com/parquet-go/parquet-go/format"
+
+	"github.com/quarrystone/tamp/format/parquet/internal/column"
+	"github.com/quarrystone/tamp/internal/columns"
+)
+
+// A Lack is the columns that one file has only in its path.
+type Lack struct{ values []pathValue }
+
+// Lacks reads a file's footer, and returns the columns of its path that it does not have.
+func Lacks(path string, file io.ReaderAt, size int64) (Lack, error) {
+	in, err := openInput(file, size, nil)
+	if err != nil {
+		return Lack{}, err
+	}
+	values, err := in.lackedValues(path)
+	return Lack{values}, err
+}
+
+// Names is empty if the file lacks nothing.
+func (l Lack) Names() (names []string) {
+	for _, v := range l.values {
+		names = append(names, v.name)
+	}
+	return names
+}
+
+// Add lets a file's values decide the types. Add every file before completing any.
+func (c *PathColumns) Add(l Lack) { c.see(l.values) }
+
+// A Completed file is a copy of one, with the columns that it lacked. It is the first Kept bytes of the original, and then Tail.
+// So no page of the original is decoded or changed, and the same original always gives the same copy.
+type Completed struct {
+	Kept int64
+	Tail []byte
+}
+
+// Over returns the copy, given the original.
+func (c Completed) Over(original io.ReaderAt) *io.SectionReader {
+	file := &pieces{}
+	file.add(original, column.Extent{Length: c.Kept})
+	file.addBytes(c.Tail)
+	return file.reader()
+}
+
+// The numbers of some fields of parquet.thrift's FileMetaData, and of its RowGroup.
+const (
+	footerSchema, footerGroups, footerKeyValues, footerOrders = 2, 4, 5, 7
+	groupColumns                                              = 1
+)
+
+// Complete is safe for concurrent use.
+func (c *PathColumns) Complete(l Lack, file io.ReaderAt, size int64) (_ Completed, err error) {
+	defer survive(&err)
+	in, err := openInput(file, size, nil)
+	if err != nil {
+		return Completed{}, err
+	}
+	// The copy would hide this fault, since its footer describes all its bytes.
+	if err := in.checkNotJoined(); err != nil {
+		return Completed{}, err
+	}
+	encoded, err := readEncodedFooter(file, size)
+	if err != nil {
+		return Completed{}, err
+	}
+	a := &addition{in: in, values: l.values, file: &pieces{}}
+	for _, v := range l.values {
+		a.fields = append(a.fields, c.field(v))
+	}
+	kept := size - int64(trailerBytes+len(encoded))
+	a.file.add(file, column.Extent{Length: kept})
+	if encoded, err = a.extend(encoded); err != nil {
+		return Completed{}, err
+	}
+	a.file.addBytes(append(binary.LittleEndian.AppendUint32(encoded, uint32(len(encoded))), magic...))
+	tail, err := io.ReadAll(io.NewSectionReader(a.file, kept, a.file.size-kept))
+	return Completed{kept, tail}, err
+}
+
+// An addition gives one file columns that have the same value in every row.
+type addition struct {
+	in     *input
+	values []pathValue
+	fields []*columns.Field
+	// added has only the new columns.
+	added *schema
+	file  *pieces
+}
+
+// extend adds the new columns' pages to the file, and returns the footer that describes them too. It edits the footer's
+// bytes, since decoding and encoding it would turn a count of nulls that a writer left out into a count of 0.
+func (a *addition) extend(encoded []byte) (_ []byte, err error) {
+	elements := []element{groupElement("schema", footer.Required, len(a.fields))}
+	for _, f := range a.fields {
+		elements = appendElements(elements, f)
+	}
+	if a.added, err = newSchema(elements, nil); err != nil {
+		return nil, err
+	}
+	return column.EditLists(encoded, map[int16]column.ListEdit{
+		footerSchema: func(had [][]byte) ([][]byte, error) {
+			root := a.in.elements[0]
+			root.NumChildren.Set(root.NumChildren.V + int32(len(a.fields)))
+			if had[0], err = column.Marshal(&root); err != nil {
+				return nil, err
+			}
+			return column.AppendEncoded(had, elements[1:])
+		},
+		footerGroups:    a.extendGroups,
+		footerKeyValues: func([][]byte) ([][]byte, error) { return a.keyValues() },
+		footerOrders: func(had [][]byte) ([][]byte, error) {
+			return column.AppendEncoded(had, slices.Repeat([]footer.ColumnOrder{{Value: &footer.TypeDefinedOrder{}}}, len(a.fields)))
+		},
+	})
+}
+
+// extendGroups leaves out those that have no rows.
+func (a *addition) extendGroups(had [][]byte) (extended [][]byte, _ error) {
+	for _, encoded := range had {
+		var group footer.RowGroup
+		if _, err := column.Unmarshal(encoded, &group); err != nil {
+			return nil, err
+		}
+		if group.NumRows == 0 {
+			continue
+		}
+		chunks, err := a.addChunks(&group)
+		if err == nil {
+			encoded, err = column.EditLists(encoded, map[int16]column.ListEdit{
+				groupColumns: func(had [][]byte) ([][]byte, error) { return column.AppendEncoded(had, chunks) },
+			})
+		}
+		if err != nil {
+			return nil, err
+		}
+		extended = append(extended, encoded)
+	}
+	return extended, nil
+}
+
+// A memorySink is enough, since a column of one value takes a few bytes for each page.
+type memorySink struct{ bytes.Buffer }
+
+func (s *memorySink) Size() int64 { return int64(s.Len()) }
+
+func (s *memorySink) ReadAt(p []byte, offset int64) (int, error) {
+	return bytes.NewReader(s.Bytes()).ReadAt(p, offset)
+}
+
+// No writer makes a row group of more rows. A damaged count must not keep an import writing pages for days.
+const maxCompletedRows = 1 << 31
+
+func (a *addition) addChunks(like *footer.RowGroup) ([]footer.ColumnChunk, error) {
+	if like.NumRows > maxCompletedRows {
+		return nil, fmt.Errorf("a row group claims to have %d rows", like.NumRows)
+	}
+	var sink memorySink
+	group := &rowGroup{rows: like.NumRows}
+	for i := range a.fields {
+		chunk, err := a.writeChunk(i, like.NumRows, &sink)
+		if err != nil {
+			return nil, err
+		}
+		group.chunks = append(group.chunks, chunk)
+	}
+	stored := storedGroup{group, &sink}
+	described := (&output{schema: a.added}).addGroup(a.file, stored).Columns
+	// Some readers want a page index for every column or for none.
+	for i := 0; i < len(described) && like.Columns[0].OffsetIndexLength > 0; i++ {
+		if err := addOffsetIndex(a.file, stored, group.chunks[i], &described[i]); err != nil {
+			return nil, err
+		}
+	}
+	return described, nil
+}
+
+func (a *addition) writeChunk(index int, rows int64, sink column.Sink) (*column.Chunk, error) {
+	v, f, leaf := a.values[index], a.fields[index], &a.added.leaves[index].stored
+	item, err := column.Vector{Numbers: []uint64{0}}, error(nil)
+	if !v.null {
+		item, err = storedValue(f, v.text)
+	} else if leaf.HasTexts() {
+		item = column.Vector{Texts: []*column.Text{column.NoText}}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("its path gives column %q the value %q, which is no %s: %w", v.name, v.text, f.ArrowName(), err)
+	}
+	n := int(min(rows, batchRows))
+	batch := column.Vector{Numbers: slices.Repeat(item.Numbers, n), Texts: slices.Repeat(item.Texts, n)}
+	if f.Nullable {
+		batch.Definitions = slices.Repeat([]byte{byte(column.One(!v.null))}, n)
+	}
+	var w column.Writer
+	w.Start(&column.Plan{Leaf: leaf, OnlyCodes: leaf.Type != footer.Boolean && !v.null, Portable: true}, sink)
+	for ; rows > 0; rows -= batchRows {
+		some := batch.Slice(0, int(min(rows, batchRows)))
+		if err := w.Write(&some); err != nil {
+			return nil, err
+		}
+	}
+	return w.Finish()
+}
+
+// keyValues adds the columns to the schemas that Arrow's readers and Spark take from a file's metadata.
+func (a *addition) keyValues() ([][]byte, error) {
+	entries := slices.Clone(a.in.metadata)
+	for i, entry := range entries {
+		if entries[i].Value = columns.WithSparkColumns(entry.Key, entry.Value, a.fields); entry.Key != columns.ArrowKey {
+			continue
+		}
+		metadata := a.in.arrow.Metadata().ToMap()
+		for key, value := range metadata {
+			metadata[key] = columns.WithSparkColumns(key, value, a.fields)
+		}
+		fields := append(a.in.arrow.Fields(), (&columns.Schema{Columns: a.fields}).Arrow(nil, nil).Fields()...)
+		message, err := columns.EncodeArrow(arrow.NewSchema(fields, new(arrow.MetadataFrom(metadata))))
+		if err != nil {
+			return nil, err
+		}
+		entries[i].Value = base64.StdEncoding.EncodeToString(message)
+	}
+	return column.AppendEncoded(nil, entries)
+}

@@ -1,0 +1,88 @@
+package tableops
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"regexp"
+	"strings"
+
+	"github.com/quarrystone/tamp/s3store"
+)
+
+// A table format keeps files that are no longer its table's beside those that are. After one DELETE, an Iceberg table's data/
+// has the old file and its replacement. To import both would bring the deleted rows back, and double the others.
+
+// A tableFormat is known by the records in its table's folder.
+type tableFormat struct {
+	what string
+	// records is a start of their paths within that folder, and record matches the rest of one.
+	records string
+	record  *regexp.Regexp
+}
+
+var anyRecord = regexp.MustCompile(`[^/]$`)
+
+var tableFormats = []tableFormat{
+	{"an Iceberg table", "metadata/", regexp.MustCompile(`^[^/]*(\.metadata\.json(\.gz)?|-m\d+\.avro)$|^snap-[^/]*\.avro$|^version-hint\.text$`)},
+	{"a Delta table", "_delta_log/", anyRecord},
+	{"a Hudi table", ".hoodie/", anyRecord},
+	{"a Paimon table", "snapshot/snapshot-", regexp.MustCompile(`^\d+$`)},
+	{"the output of a Spark stream", "_spark_metadata/", anyRecord},
+}
+
+// These formats keep their records in a database, and are known by their files' paths.
+var formatsByPath = []struct {
+	what string
+	file *regexp.Regexp
+}{
+	{"a transactional Hive table", regexp.MustCompile(`(^|/)(base_\d{7,}|(delete_)?delta_\d{7,}_\d{7,})(_v?\d+)*/`)},
+	{"a DuckLake table", regexp.MustCompile(`(^|/)ducklake-[0-9a-f-]{36}(-delete)?\.parquet$`)},
+}
+
+func ownedBy(what, evidence string) error {
+	return fmt.Errorf("the folder has files of %s, as %q shows. Some may be dead, so importing them all could double rows and bring back deleted ones. "+
+		"Write its current rows to a new folder, or write a manifest of its live files", what, evidence)
+}
+
+// refuseOwnedObject refuses a folder for one object inside it: a table format's record, or a file that is named as one's are.
+func refuseOwnedObject(object string) error {
+	for _, f := range tableFormats {
+		if at := strings.LastIndex("/"+object, "/"+f.records); at >= 0 && f.record.MatchString(object[at+len(f.records):]) {
+			return ownedBy(f.what, object)
+		}
+	}
+	for _, f := range formatsByPath {
+		if f.file.MatchString(object) {
+			return ownedBy(f.what, object)
+		}
+	}
+	return nil
+}
+
+// refuseOwnedFolder looks for a table format's records in every folder above one, which ends with a slash.
+//
+// Keys that may list only part of the bucket end the search. That is an error only where the folder is named as a table's parts are.
+func refuseOwnedFolder(ctx context.Context, store *s3store.Store, folder string) error {
+	for folder != "" {
+		above, name := path.Split(strings.TrimSuffix(folder, "/"))
+		for _, f := range tableFormats {
+			// A page is enough, since nearly every object there is a record.
+			page, err := store.List(ctx, above+f.records, "")
+			if errors.Is(err, fs.ErrPermission) && name != "data" && !strings.Contains(name, "=") {
+				return nil
+			} else if err != nil {
+				return fmt.Errorf("looking whether %q is part of %s: %w", folder, f.what, err)
+			}
+			for _, object := range page {
+				if f.record.MatchString(strings.TrimPrefix(object.Path, above+f.records)) {
+					return ownedBy(f.what, object.Path)
+				}
+			}
+		}
+		folder = above
+	}
+	return nil
+}
