@@ -642,7 +642,10 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 - [A split strands a grant (open)](a-split-strands-a-grant.md)
 - [An annex that did not fit was tried for ever](an-annex-that-did-not-fit-was-tried-for-ever.md)
 - [A backup's export missed a handover](a-backups-export-missed-a-handover.md)
-- [A copy of the bucket keeps released files (open)](a-copy-of-the-bucket-keeps-released-files.md)
+- [A copy of the bucket kept released files](a-copy-of-the-bucket-keeps-released-files.md)
+- [A deletion was called erased while the store had its rows](erased-was-said-unchecked.md)
+- [An import lost Hive's partition columns](import-lost-hives-columns.md)
+- [An import took the dead files of an Iceberg table](import-took-another-tables-dead-files.md)
 - [A deletion's retry was refused](a-deletions-retry-was-refused.md)
 - [A mended replica kept its damaged trail](a-mended-replica-kept-its-damaged-trail.md)
 - [A repair hid categories from a deletion](a-repair-hid-categories-from-a-deletion.md)

@@ -13,4 +13,6 @@
 **Stored files.** One that was imported, or stored earlier, was still merged with sound ones. A first try decoded every file with no seal twice, missed sealed ones, and stopped cells in which all files are alike.
 Now a merge checks the text as it writes it, once for each page or entry of a dictionary. Only if that fails does it read its inputs again, and it sets one aside only if some are sound (`TestStoredTextThatIsNotUTF8IsNotMergedWithSoundRows`).
 
-**Still open.** A model then found that a deletion in such a newest-wins cell never ended, since it must merge all the runs. It now goes on, and mixes them (`TestKnownBugADeletionMergesTextThatIsNotUTF8WithSoundRows`).
+**Deletions.** A model then found that a deletion in such a newest-wins cell never ended, since it must merge all the runs. For one release it went on, and mixed them.
+Now it is held to the same check, but only for the files of which it keeps a row. So a deletion of the faulty rows, or of the sound ones, goes through. Any other waits until the faulty rows are deleted too (`TestADeletionDoesNotMergeTextThatIsNotUTF8WithSoundRows`).
+Cutting the output around each faulty row would let it go on, but could make a file for every row, and was not built.

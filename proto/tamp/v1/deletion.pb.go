@@ -29,7 +29,7 @@ const (
 	DeletionState_DELETION_STATE_OPEN DeletionState = 1
 	// No new listing of the table has its rows. Replaced files and backups may.
 	DeletionState_DELETION_STATE_DONE DeletionState = 2
-	// Those files have left the store too.
+	// A search of the store has found nothing that may have them.
 	DeletionState_DELETION_STATE_ERASED DeletionState = 3
 	// The rows that it had deleted by then stay deleted.
 	DeletionState_DELETION_STATE_CANCELLED DeletionState = 4
@@ -194,7 +194,7 @@ type Deletion struct {
 	Request uint64        `protobuf:"fixed64,2,opt,name=request,proto3" json:"request,omitempty"`
 	State   DeletionState `protobuf:"varint,3,opt,name=state,proto3,enum=tamp.v1.DeletionState" json:"state,omitempty"`
 	Cells   *Cells        `protobuf:"bytes,4,opt,name=cells,proto3" json:"cells,omitempty"`
-	// What it deletes, in at most 200 bytes.
+	// What it deletes, in at most 200 bytes. This is forgotten once the files have left the store.
 	Description     string `protobuf:"bytes,5,opt,name=description,proto3" json:"description,omitempty"`
 	RequestedUnixMs int64  `protobuf:"varint,6,opt,name=requested_unix_ms,json=requestedUnixMs,proto3" json:"requested_unix_ms,omitempty"`
 	DoneUnixMs      int64  `protobuf:"varint,7,opt,name=done_unix_ms,json=doneUnixMs,proto3" json:"done_unix_ms,omitempty"`
@@ -204,7 +204,7 @@ type Deletion struct {
 	BytesLeft uint64  `protobuf:"varint,10,opt,name=bytes_left,json=bytesLeft,proto3" json:"bytes_left,omitempty"`
 	// The rows that went while it was open. That includes those of the deletions that shared its rewrites.
 	DeletedRows uint64 `protobuf:"varint,11,opt,name=deleted_rows,json=deletedRows,proto3" json:"deleted_rows,omitempty"`
-	// While it is DONE: what keeps the files in the store, and about when they will have gone. That is 0 if it takes an operator.
+	// While it is DONE: what keeps its rows in the store, and about when that will let go. That is 0 if it is not known.
 	KeptBy       string `protobuf:"bytes,12,opt,name=kept_by,json=keptBy,proto3" json:"kept_by,omitempty"`
 	ErasedUnixMs int64  `protobuf:"varint,13,opt,name=erased_unix_ms,json=erasedUnixMs,proto3" json:"erased_unix_ms,omitempty"`
 	// Only in the answer to DeleteRows: as in a Listing.

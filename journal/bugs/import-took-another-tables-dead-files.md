@@ -1,0 +1,15 @@
+# An import took the dead files of an Iceberg table
+
+**Found by** a model that tested the unchanged programs.
+
+**How it showed.** `tamp import --prefix` refused an Iceberg table's folder, so the user named its `data/`. After one earlier `DELETE`, 97,863 rows became 197,863, and the deleted ones were back.
+
+**Cause.** The import looked for an engine's records only inside the prefix.
+
+**Fix.** It also looks in every folder above, for the records of Iceberg, Delta, Hudi, Paimon and Spark's streams. It knows the files of DuckLake and of transactional Hive tables by their paths. The refusal names the format and the object that shows it.
+
+**Not built.** Reading the current snapshot would serve Iceberg's users better, but needs each format's delete files too. A table whose data is kept away from its records, as with Iceberg's `write.data.path`, shows no sign in the folders above it.
+
+**Cost.** Five listings for each folder above the prefix.
+
+**Test.** `test_another_formats_table_is_refused_at_any_depth`.
