@@ -81,6 +81,7 @@ type RareResult struct {
 	Unchanged bool            `protobuf:"varint,4,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
 	// From level 5.
 	Columns       *NewColumns `protobuf:"bytes,720,opt,name=columns,proto3" json:"columns,omitempty"`
+	ReadVersion   *uint64     `protobuf:"varint,750,opt,name=read_version,json=readVersion,proto3,oneof" json:"read_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -148,6 +149,13 @@ func (x *RareResult) GetColumns() *NewColumns {
 		return x.Columns
 	}
 	return nil
+}
+
+func (x *RareResult) GetReadVersion() uint64 {
+	if x != nil && x.ReadVersion != nil {
+		return *x.ReadVersion
+	}
+	return 0
 }
 
 // The columns that a Parquet table gets together with an ingest's files. The door has checked that they only extend the old ones.
@@ -550,14 +558,16 @@ var File_internal_wire_lease_proto protoreflect.FileDescriptor
 
 const file_internal_wire_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/lease.proto\x12\ttamp.wire\x1a\x19proto/tamp/v1/lease.proto\"\xbe\x01\n" +
+	"\x19internal/wire/lease.proto\x12\ttamp.wire\x1a\x19proto/tamp/v1/lease.proto\"\xf8\x01\n" +
 	"\n" +
 	"RareResult\x12\x14\n" +
 	"\x05fault\x18\x01 \x01(\tR\x05fault\x12\x1a\n" +
 	"\breplaces\x18\x02 \x01(\tR\breplaces\x12.\n" +
 	"\areplace\x18\x03 \x01(\v2\x14.tamp.v1.ReplacementR\areplace\x12\x1c\n" +
 	"\tunchanged\x18\x04 \x01(\bR\tunchanged\x120\n" +
-	"\acolumns\x18\xd0\x05 \x01(\v2\x15.tamp.wire.NewColumnsR\acolumns\"e\n" +
+	"\acolumns\x18\xd0\x05 \x01(\v2\x15.tamp.wire.NewColumnsR\acolumns\x12'\n" +
+	"\fread_version\x18\xee\x05 \x01(\x04H\x00R\vreadVersion\x88\x01\x01B\x0f\n" +
+	"\r_read_version\"e\n" +
 	"\n" +
 	"NewColumns\x12\x18\n" +
 	"\aextends\x18\x01 \x01(\x06R\aextends\x12%\n" +
@@ -643,6 +653,7 @@ func file_internal_wire_lease_proto_init() {
 	if File_internal_wire_lease_proto != nil {
 		return
 	}
+	file_internal_wire_lease_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

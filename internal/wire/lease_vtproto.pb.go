@@ -51,6 +51,13 @@ func (m *RareResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReadVersion != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ReadVersion))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Columns != nil {
 		size, err := m.Columns.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -458,6 +465,9 @@ func (m *RareResult) SizeVT() (n int) {
 		l = m.Columns.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ReadVersion != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ReadVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -789,6 +799,26 @@ func (m *RareResult) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 750:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadVersion", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReadVersion = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -446,6 +446,8 @@ type TableHeader struct {
 	// From level 4.
 	ChangedElsewhere bool `protobuf:"varint,460,opt,name=changed_elsewhere,json=changedElsewhere,proto3" json:"changed_elsewhere,omitempty"`
 	WasHandedOver    bool `protobuf:"varint,461,opt,name=was_handed_over,json=wasHandedOver,proto3" json:"was_handed_over,omitempty"`
+	// From level 5.
+	GuardedVersion uint64 `protobuf:"varint,750,opt,name=guarded_version,json=guardedVersion,proto3" json:"guarded_version,omitempty"`
 	// How many KeptRuns end the table: first those that linger, and then the others.
 	Kept         uint64 `protobuf:"varint,50,opt,name=kept,proto3" json:"kept,omitempty"`
 	KeptRecently uint64 `protobuf:"varint,52,opt,name=kept_recently,json=keptRecently,proto3" json:"kept_recently,omitempty"`
@@ -678,6 +680,13 @@ func (x *TableHeader) GetWasHandedOver() bool {
 		return x.WasHandedOver
 	}
 	return false
+}
+
+func (x *TableHeader) GetGuardedVersion() uint64 {
+	if x != nil {
+		return x.GuardedVersion
+	}
+	return 0
 }
 
 func (x *TableHeader) GetKept() uint64 {
@@ -1212,7 +1221,7 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\rretired_files\x18\x02 \x01(\x04R\fretiredFiles\x12%\n" +
 	"\x0eexpired_leases\x18\x03 \x01(\x04R\rexpiredLeases\x12%\n" +
 	"\x0eingested_bytes\x18\x04 \x01(\x04R\ringestedBytes\x12!\n" +
-	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\xc1\r\n" +
+	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\xeb\r\n" +
 	"\vTableHeader\x12&\n" +
 	"\x0eingested_bytes\x18\x96\x01 \x01(\x04R\ringestedBytes\x12\x1e\n" +
 	"\n" +
@@ -1240,7 +1249,8 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\x0fborrowing_known\x18- \x01(\bR\x0eborrowingKnown\x12&\n" +
 	"\x0eimported_under\x18\xbc\x05 \x01(\tR\rimportedUnder\x12,\n" +
 	"\x11changed_elsewhere\x18\xcc\x03 \x01(\bR\x10changedElsewhere\x12'\n" +
-	"\x0fwas_handed_over\x18\xcd\x03 \x01(\bR\rwasHandedOver\x12\x12\n" +
+	"\x0fwas_handed_over\x18\xcd\x03 \x01(\bR\rwasHandedOver\x12(\n" +
+	"\x0fguarded_version\x18\xee\x05 \x01(\x04R\x0eguardedVersion\x12\x12\n" +
 	"\x04kept\x182 \x01(\x04R\x04kept\x12#\n" +
 	"\rkept_recently\x184 \x01(\x04R\fkeptRecently\x12#\n" +
 	"\rstored_queues\x185 \x01(\fR\fstoredQueues\x120\n" +

@@ -436,6 +436,13 @@ func (m *TableHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GuardedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GuardedVersion))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.ImportedUnder) > 0 {
 		i -= len(m.ImportedUnder)
 		copy(dAtA[i:], m.ImportedUnder)
@@ -1564,6 +1571,9 @@ func (m *TableHeader) SizeVT() (n int) {
 	l = len(m.ImportedUnder)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.GuardedVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GuardedVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3914,6 +3924,25 @@ func (m *TableHeader) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ImportedUnder = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 750:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GuardedVersion", wireType)
+			}
+			m.GuardedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GuardedVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

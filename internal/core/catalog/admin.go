@@ -78,6 +78,9 @@ func (c *Catalog) createTable(spec *tampv1.TableSpec, importName string) *wire.O
 	spec = overlay(&tampv1.TableSpec{Policy: defaultPolicy}, spec)
 	if spec.Iceberg != nil {
 		spec.Iceberg = overlay(&tampv1.Iceberg{KeepMs: defaultKeepMs, Strict: c.Level() >= wire.Level4 && spec.Restoring == ""}, spec.Iceberg)
+		if spec.Iceberg.Creation != nil && !rules.IsCreation(spec.Restoring) {
+			spec.Iceberg.Creation.UuidSeed = 0 // A restored copy is another table, and gets another UUID.
+		}
 	}
 	spec.SafeDefaults = c.startsSafe(spec, importName)
 	t := c.Table(spec.GetName())

@@ -24,7 +24,7 @@ func init() {
 		check: rules.CheckAlter, table: (*tampv1.AlterTableRequest).GetTable, needsAs: (*Catalog).needsOfAlter, work: (*Catalog).workOfAlter,
 		applyAs: (*Catalog).alterTable,
 		level: func(req *tampv1.AlterTableRequest) uint32 {
-			if req.GetSafeDefaults() {
+			if req.GetSafeDefaults() || req.GetIceberg() != nil && req.Iceberg.BlindAppends != nil {
 				return wire.Level5
 			}
 			if req.GetDropFoundNothing() {
@@ -97,6 +97,9 @@ func (c *Catalog) alterTable(cmd *wire.Command, req *tampv1.AlterTableRequest) *
 	if req.GetDrop() != nil {
 		c.noteDrop(t, req.GetDrop(), fingerprint)
 		c.dropCells(t, req.GetDrop())
+	}
+	if req.GetDrop() != nil || req.GetRemove() != nil {
+		c.noteRemovedRows(t)
 	}
 	if req.GetRetention() != nil {
 		c.retain(t, req.GetRetention())

@@ -22,7 +22,7 @@ func init() {
 		check: rules.CheckCreateTable, grows: true, apply: (*Catalog).createUnlessDropped,
 		table: func(req *tampv1.CreateTableRequest) string { return req.GetSpec().GetName() },
 		level: func(req *tampv1.CreateTableRequest) uint32 {
-			if req.GetSpec().GetSafeDefaults() {
+			if published := req.GetSpec().GetIceberg(); req.GetSpec().GetSafeDefaults() || published.GetBlindAppends() || published.GetCreation() != nil {
 				return wire.Level5
 			}
 			return 0

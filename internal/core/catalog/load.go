@@ -203,6 +203,7 @@ func (t *tableState) load(h *wire.TableHeader, of common) {
 	t.importedUnder = h.GetImportedUnder()
 	t.borrowingKnown, t.changedElsewhere, t.wasHandedOver = h.GetBorrowingKnown(), h.GetChangedElsewhere(), h.GetWasHandedOver()
 	t.importBegan, t.unretainedWindowSeconds = Position(h.GetImportBegan()), h.GetWindowSeconds()
+	t.guardedVersion = Version(h.GetGuardedVersion())
 }
 
 // countRuns follows addSavedTable, once the table has its runs.

@@ -66,7 +66,8 @@ func (p Phase) NoReads(table string) string {
 		return fmt.Sprintf(`table %q has only part of its rows, since its import is unfinished. `+
 			`If that was interrupted, run "tamp import" again; to give up on the rest, import a manifest with only the table's spec`, table)
 	case PhaseRestoring:
-		return fmt.Sprintf(`table %q is only part-way through its restore; if that was interrupted, repeat "tamp table restore"`, table)
+		return fmt.Sprintf(`table %q is only part-way through its restore; if that was interrupted, repeat "tamp table restore". `+
+			`If an Iceberg engine was creating the table, repeat that`, table)
 	default:
 		return ""
 	}

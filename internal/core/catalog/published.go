@@ -31,7 +31,7 @@ func (t *tableState) published(change *tampv1.IcebergChange, level uint32) *tamp
 		return nil
 	}
 	after := overlay(before, &tampv1.Iceberg{KeepMs: change.GetKeepMs(), Tags: change.Tags, Strict: before == nil && level >= wire.Level4})
-	after.KeepMs = cmp.Or(after.KeepMs, defaultKeepMs)
+	after.KeepMs, after.BlindAppends = cmp.Or(after.KeepMs, defaultKeepMs), *cmp.Or(change.BlindAppends, &after.BlindAppends)
 	if before == nil && t.size.runs > 0 {
 		after.Unchecked = t.revision + 1
 	} else if change.GetChecked() == after.Unchecked {
@@ -40,5 +40,7 @@ func (t *tableState) published(change *tampv1.IcebergChange, level uint32) *tamp
 	return after
 }
 
-// awaitsRewrites reports whether single runs may be submitted as jobs, to give their files the table's ids.
-func (t *tableState) awaitsRewrites() bool { return t.spec.GetIceberg().GetUnchecked() != 0 }
+// takesRewrites reports whether single runs may be submitted as jobs, to give their files the table's ids and columns.
+func (t *tableState) takesRewrites(level uint32) bool {
+	return t.spec.GetIceberg().GetUnchecked() != 0 || t.spec.GetIceberg() != nil && level >= wire.Level5
+}

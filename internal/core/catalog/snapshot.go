@@ -183,7 +183,7 @@ func (t *tableState) header() *wire.TableHeader {
 		Dropped: t.dropped, MergingPaused: t.mergingPaused, DeletingPaused: t.deletingPaused, Exported: t.exported, Revision: t.revision,
 		Deletions: t.deletions, DeletedRows: t.deletedRows,
 		Collected: t.garbage.Collected(), Held: t.garbage.SavedHeld(), Condemned: t.condemned,
-		ChangedElsewhere: t.changedElsewhere, WasHandedOver: t.wasHandedOver,
+		ChangedElsewhere: t.changedElsewhere, WasHandedOver: t.wasHandedOver, GuardedVersion: uint64(t.guardedVersion),
 		ImportedRuns: t.importedRuns, Importing: t.importing, ImportName: t.importName, Borrowed: t.borrowed, BorrowingKnown: t.borrowingKnown, Released: t.unneeded.Collected(),
 		ImportedUnder: t.importedUnder,
 		Kept:          t.kept.lingering.Len(), KeptRecently: t.kept.recent.Len(),

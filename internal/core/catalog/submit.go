@@ -33,7 +33,7 @@ func (c *Catalog) submitJob(req *tampv1.SubmitJobRequest) *wire.Outcome {
 	if t == nil {
 		return noTable(req.GetTable())
 	}
-	if !t.spec.GetPolicy().GetOwnPlanner() && (!t.awaitsRewrites() || len(req.GetInputs()) > 1) {
+	if !t.spec.GetPolicy().GetOwnPlanner() && (!t.takesRewrites(c.Level()) || len(req.GetInputs()) > 1) {
 		return wire.Refuse(conflict, "Tamp plans the jobs of table %q: set own_planner in its policy first", req.GetTable())
 	}
 	var (

@@ -88,6 +88,8 @@ type tableState struct {
 	forgetMs int64
 	// The length of windows, if the table declares one and has no retention.
 	unretainedWindowSeconds uint64
+	// The version of the last change that makes earlier reads stale. See guarded.go.
+	guardedVersion Version
 }
 
 // cachedSpec repeats what every commit needs of a table's spec, which is two pointers away.
@@ -224,6 +226,7 @@ func (t *tableState) storedInfo() *tampv1.Table {
 		Importing:          t.importing, ImportName: t.importName, Borrowed: t.borrowed, UnneededFiles: t.unneeded.Totals().Files,
 		MergingPaused: t.mergingPaused, DeletingPaused: t.deletingPaused, Exported: t.exported, DroppedAfterExport: t.DroppedAfterExport(), Revision: t.revision, Retention: t.retention,
 		Joining: t.joining, DownsamplingLeft: t.unfolded, UnretainedWindowSeconds: t.unretainedWindowSeconds,
+		GuardedVersion: uint64(t.guardedVersion),
 	}
 }
 

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // An edition's objects are named ROOT/iceberg/INCARNATION/NUMBER/TABLE/NAME. The number is the time at which it ends,
@@ -18,7 +20,17 @@ const EditionsFolder = "iceberg"
 const (
 	minKeepMs, maxKeepMs = 1000, 7 * 24 * 3600 * 1000
 	maxTags              = 100
+	maxCreationBytes     = 64 << 10
 )
+
+// CreationPrefix starts the TableSpec.restoring of a table that an Iceberg engine's commit is creating. Until that commit
+// has added its rows, the table is closed in the same way as one that a restore is filling.
+const CreationPrefix = "iceberg-creation-"
+
+// IsCreation reports whether a table's restoring producer is an engine's commit, and no restore.
+func IsCreation(producer string) bool {
+	return strings.HasPrefix(producer, CreationPrefix) && !strings.ContainsFunc(producer, unicode.IsSpace)
+}
 
 // An EditionName is the parts of an edition's folder.
 type EditionName struct {
@@ -55,6 +67,9 @@ func checkIceberg(settings interface {
 ) error {
 	if keepMs := cmp.Or(settings.GetKeepMs(), minKeepMs); keepMs < minKeepMs || keepMs > maxKeepMs {
 		return fmt.Errorf("the files of a load would stay for %d ms, and that must be from a second to a week", keepMs)
+	}
+	if spec, is := settings.(*tampv1.Iceberg); is && spec.GetCreation().SizeVT() > maxCreationBytes {
+		return fmt.Errorf("the table's properties have %d bytes, and the limit is %d", spec.GetCreation().SizeVT(), maxCreationBytes)
 	}
 	return atMost("the number of tags", settings.GetTags(), maxTags)
 }

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/node/codec"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -42,7 +43,7 @@ func (c *Caller) confine(request any) *tampv1.Refusal {
 		}
 		return c.refuseTable(r.Table)
 	case *tampv1.CreateTableRequest:
-		if r.GetSpec().GetRestoring() != "" {
+		if producer := r.GetSpec().GetRestoring(); producer != "" && !rules.IsCreation(producer) {
 			return c.refuseScope("restoring a table needs one that has no such limit")
 		}
 		return c.refuseTable(r.GetSpec().GetName())

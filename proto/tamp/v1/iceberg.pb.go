@@ -31,7 +31,12 @@ type Iceberg struct {
 	// Set by Tamp if the table had files when it was published: its revision then. No engine reads it until those are checked.
 	Unchecked uint64 `protobuf:"varint,3,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
 	// Set by Tamp if the table was published at level 4 or later. Its writers then need the capability "parquet+engines".
-	Strict        bool `protobuf:"varint,4,opt,name=strict,proto3" json:"strict,omitempty"`
+	Strict bool `protobuf:"varint,4,opt,name=strict,proto3" json:"strict,omitempty"`
+	// An engine's append commits even if another engine has committed since its load, so two upserts can insert the same key.
+	// A table without TableSpec.safe_defaults behaves so in any case. Needs level 5.
+	BlindAppends bool `protobuf:"varint,750,opt,name=blind_appends,json=blindAppends,proto3" json:"blind_appends,omitempty"`
+	// Set by "tamp iceberg" in a table that an engine has created. Needs level 5.
+	Creation      *IcebergCreation `protobuf:"bytes,751,opt,name=creation,proto3" json:"creation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -94,6 +99,84 @@ func (x *Iceberg) GetStrict() bool {
 	return false
 }
 
+func (x *Iceberg) GetBlindAppends() bool {
+	if x != nil {
+		return x.BlindAppends
+	}
+	return false
+}
+
+func (x *Iceberg) GetCreation() *IcebergCreation {
+	if x != nil {
+		return x.Creation
+	}
+	return nil
+}
+
+// What an engine gave or was promised when it created a table, apart from the columns, partitions and sort order.
+type IcebergCreation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Takes the place of the table's id in its UUID, if the engine was told the UUID before the table existed.
+	UuidSeed uint64 `protobuf:"fixed64,1,opt,name=uuid_seed,json=uuidSeed,proto3" json:"uuid_seed,omitempty"`
+	// The table's properties, as a JSON object of strings, or "".
+	Properties string `protobuf:"bytes,2,opt,name=properties,proto3" json:"properties,omitempty"`
+	// The sort columns for which the engine asked that nulls come first. Engines are shown that, though Tamp's files have them last.
+	NullsFirst    []string `protobuf:"bytes,3,rep,name=nulls_first,json=nullsFirst,proto3" json:"nulls_first,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IcebergCreation) Reset() {
+	*x = IcebergCreation{}
+	mi := &file_proto_tamp_v1_iceberg_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IcebergCreation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IcebergCreation) ProtoMessage() {}
+
+func (x *IcebergCreation) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_iceberg_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IcebergCreation.ProtoReflect.Descriptor instead.
+func (*IcebergCreation) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_iceberg_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *IcebergCreation) GetUuidSeed() uint64 {
+	if x != nil {
+		return x.UuidSeed
+	}
+	return 0
+}
+
+func (x *IcebergCreation) GetProperties() string {
+	if x != nil {
+		return x.Properties
+	}
+	return ""
+}
+
+func (x *IcebergCreation) GetNullsFirst() []string {
+	if x != nil {
+		return x.NullsFirst
+	}
+	return nil
+}
+
 // Publishes a table, or changes how. What is unset or zero stays as it is.
 type IcebergChange struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -102,14 +185,15 @@ type IcebergChange struct {
 	// The table's Iceberg.unchecked. The caller has found the table's field ids and types in every file of a listing that had this.
 	Checked uint64 `protobuf:"varint,3,opt,name=checked,proto3" json:"checked,omitempty"`
 	// Stop publishing it. Loads that were made keep their files.
-	Off           bool `protobuf:"varint,4,opt,name=off,proto3" json:"off,omitempty"`
+	Off           bool  `protobuf:"varint,4,opt,name=off,proto3" json:"off,omitempty"`
+	BlindAppends  *bool `protobuf:"varint,750,opt,name=blind_appends,json=blindAppends,proto3,oneof" json:"blind_appends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IcebergChange) Reset() {
 	*x = IcebergChange{}
-	mi := &file_proto_tamp_v1_iceberg_proto_msgTypes[1]
+	mi := &file_proto_tamp_v1_iceberg_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -121,7 +205,7 @@ func (x *IcebergChange) String() string {
 func (*IcebergChange) ProtoMessage() {}
 
 func (x *IcebergChange) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_iceberg_proto_msgTypes[1]
+	mi := &file_proto_tamp_v1_iceberg_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -134,7 +218,7 @@ func (x *IcebergChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IcebergChange.ProtoReflect.Descriptor instead.
 func (*IcebergChange) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_iceberg_proto_rawDescGZIP(), []int{1}
+	return file_proto_tamp_v1_iceberg_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *IcebergChange) GetKeepMs() uint64 {
@@ -165,6 +249,13 @@ func (x *IcebergChange) GetOff() bool {
 	return false
 }
 
+func (x *IcebergChange) GetBlindAppends() bool {
+	if x != nil && x.BlindAppends != nil {
+		return *x.BlindAppends
+	}
+	return false
+}
+
 type BeginEditionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -174,7 +265,7 @@ type BeginEditionRequest struct {
 
 func (x *BeginEditionRequest) Reset() {
 	*x = BeginEditionRequest{}
-	mi := &file_proto_tamp_v1_iceberg_proto_msgTypes[2]
+	mi := &file_proto_tamp_v1_iceberg_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -186,7 +277,7 @@ func (x *BeginEditionRequest) String() string {
 func (*BeginEditionRequest) ProtoMessage() {}
 
 func (x *BeginEditionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_iceberg_proto_msgTypes[2]
+	mi := &file_proto_tamp_v1_iceberg_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -199,7 +290,7 @@ func (x *BeginEditionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginEditionRequest.ProtoReflect.Descriptor instead.
 func (*BeginEditionRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_iceberg_proto_rawDescGZIP(), []int{2}
+	return file_proto_tamp_v1_iceberg_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BeginEditionRequest) GetTable() string {
@@ -228,7 +319,7 @@ type Edition struct {
 
 func (x *Edition) Reset() {
 	*x = Edition{}
-	mi := &file_proto_tamp_v1_iceberg_proto_msgTypes[3]
+	mi := &file_proto_tamp_v1_iceberg_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -240,7 +331,7 @@ func (x *Edition) String() string {
 func (*Edition) ProtoMessage() {}
 
 func (x *Edition) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_iceberg_proto_msgTypes[3]
+	mi := &file_proto_tamp_v1_iceberg_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -253,7 +344,7 @@ func (x *Edition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edition.ProtoReflect.Descriptor instead.
 func (*Edition) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_iceberg_proto_rawDescGZIP(), []int{3}
+	return file_proto_tamp_v1_iceberg_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Edition) GetTableId() uint64 {
@@ -302,19 +393,30 @@ var File_proto_tamp_v1_iceberg_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_iceberg_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/tamp/v1/iceberg.proto\x12\atamp.v1\"z\n" +
+	"\x1bproto/tamp/v1/iceberg.proto\x12\atamp.v1\"\xd7\x01\n" +
 	"\aIceberg\x12\x17\n" +
 	"\akeep_ms\x18\x01 \x01(\x04R\x06keepMs\x12\x17\n" +
 	"\x04tags\x18\x02 \x01(\rH\x00R\x04tags\x88\x01\x01\x12\x1c\n" +
 	"\tunchecked\x18\x03 \x01(\x04R\tunchecked\x12\x16\n" +
-	"\x06strict\x18\x04 \x01(\bR\x06strictB\a\n" +
-	"\x05_tags\"v\n" +
+	"\x06strict\x18\x04 \x01(\bR\x06strict\x12$\n" +
+	"\rblind_appends\x18\xee\x05 \x01(\bR\fblindAppends\x125\n" +
+	"\bcreation\x18\xef\x05 \x01(\v2\x18.tamp.v1.IcebergCreationR\bcreationB\a\n" +
+	"\x05_tags\"o\n" +
+	"\x0fIcebergCreation\x12\x1b\n" +
+	"\tuuid_seed\x18\x01 \x01(\x06R\buuidSeed\x12\x1e\n" +
+	"\n" +
+	"properties\x18\x02 \x01(\tR\n" +
+	"properties\x12\x1f\n" +
+	"\vnulls_first\x18\x03 \x03(\tR\n" +
+	"nullsFirst\"\xb3\x01\n" +
 	"\rIcebergChange\x12\x17\n" +
 	"\akeep_ms\x18\x01 \x01(\x04R\x06keepMs\x12\x17\n" +
 	"\x04tags\x18\x02 \x01(\rH\x00R\x04tags\x88\x01\x01\x12\x18\n" +
 	"\achecked\x18\x03 \x01(\x04R\achecked\x12\x10\n" +
-	"\x03off\x18\x04 \x01(\bR\x03offB\a\n" +
-	"\x05_tags\"+\n" +
+	"\x03off\x18\x04 \x01(\bR\x03off\x12)\n" +
+	"\rblind_appends\x18\xee\x05 \x01(\bH\x01R\fblindAppends\x88\x01\x01B\a\n" +
+	"\x05_tagsB\x10\n" +
+	"\x0e_blind_appends\"+\n" +
 	"\x13BeginEditionRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\"\xa6\x01\n" +
 	"\aEdition\x12\x19\n" +
@@ -337,19 +439,21 @@ func file_proto_tamp_v1_iceberg_proto_rawDescGZIP() []byte {
 	return file_proto_tamp_v1_iceberg_proto_rawDescData
 }
 
-var file_proto_tamp_v1_iceberg_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_proto_tamp_v1_iceberg_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_proto_tamp_v1_iceberg_proto_goTypes = []any{
 	(*Iceberg)(nil),             // 0: tamp.v1.Iceberg
-	(*IcebergChange)(nil),       // 1: tamp.v1.IcebergChange
-	(*BeginEditionRequest)(nil), // 2: tamp.v1.BeginEditionRequest
-	(*Edition)(nil),             // 3: tamp.v1.Edition
+	(*IcebergCreation)(nil),     // 1: tamp.v1.IcebergCreation
+	(*IcebergChange)(nil),       // 2: tamp.v1.IcebergChange
+	(*BeginEditionRequest)(nil), // 3: tamp.v1.BeginEditionRequest
+	(*Edition)(nil),             // 4: tamp.v1.Edition
 }
 var file_proto_tamp_v1_iceberg_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	1, // 0: tamp.v1.Iceberg.creation:type_name -> tamp.v1.IcebergCreation
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_iceberg_proto_init() }
@@ -358,14 +462,14 @@ func file_proto_tamp_v1_iceberg_proto_init() {
 		return
 	}
 	file_proto_tamp_v1_iceberg_proto_msgTypes[0].OneofWrappers = []any{}
-	file_proto_tamp_v1_iceberg_proto_msgTypes[1].OneofWrappers = []any{}
+	file_proto_tamp_v1_iceberg_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_tamp_v1_iceberg_proto_rawDesc), len(file_proto_tamp_v1_iceberg_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1096,7 +1096,10 @@ type CommitRequest struct {
 	// together with the files, so a commit that is refused leaves no column. Give the request of a dry run of DeclareSchema
 	// whose answer had declare_at_commit, with the lease's table as its spec. If another writer has meanwhile changed the
 	// table's columns in another way, the commit is late: write the files again under a new lease.
-	Declare       *DeclareSchemaRequest `protobuf:"bytes,720,opt,name=declare,proto3" json:"declare,omitempty"`
+	Declare *DeclareSchemaRequest `protobuf:"bytes,720,opt,name=declare,proto3" json:"declare,omitempty"`
+	// Optional, for an ingest whose rows depend on what its writer has read: the version of the table that it read. The commit
+	// is a conflict if Table.guarded_version is later. Otherwise it sets that version. Needs level 5.
+	ReadVersion   *uint64 `protobuf:"varint,750,opt,name=read_version,json=readVersion,proto3,oneof" json:"read_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1199,6 +1202,13 @@ func (x *CommitRequest) GetDeclare() *DeclareSchemaRequest {
 		return x.Declare
 	}
 	return nil
+}
+
+func (x *CommitRequest) GetReadVersion() uint64 {
+	if x != nil && x.ReadVersion != nil {
+		return *x.ReadVersion
+	}
+	return 0
 }
 
 // Some cells, as a writer read them in one listing without a key filter. A commit with this succeeds only if
@@ -1690,7 +1700,7 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\adeleted\x18\x05 \x01(\x04R\adeleted\x12\x16\n" +
 	"\x06folded\x18\x06 \x01(\x04R\x06folded\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12#\n" +
-	"\rcolumn_digest\x18\x04 \x01(\x06R\fcolumnDigest\"\xfa\x02\n" +
+	"\rcolumn_digest\x18\x04 \x01(\x06R\fcolumnDigest\"\xb4\x03\n" +
 	"\rCommitRequest\x12$\n" +
 	"\x05token\x18\x01 \x01(\v2\x0e.tamp.v1.TokenR\x05token\x12 \n" +
 	"\x04runs\x18\x02 \x03(\v2\f.tamp.v1.RunR\x04runs\x12$\n" +
@@ -1702,7 +1712,9 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\vinputs_hash\x18\b \x01(\x06R\n" +
 	"inputsHash\x12\x1c\n" +
 	"\tunchanged\x18\t \x01(\bR\tunchanged\x128\n" +
-	"\adeclare\x18\xd0\x05 \x01(\v2\x1d.tamp.v1.DeclareSchemaRequestR\adeclare\"\xb5\x02\n" +
+	"\adeclare\x18\xd0\x05 \x01(\v2\x1d.tamp.v1.DeclareSchemaRequestR\adeclare\x12'\n" +
+	"\fread_version\x18\xee\x05 \x01(\x04H\x00R\vreadVersion\x88\x01\x01B\x0f\n" +
+	"\r_read_version\"\xb5\x02\n" +
 	"\vReplacement\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\x04R\atableId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\aR\vincarnation\x12$\n" +
@@ -1848,6 +1860,7 @@ func file_proto_tamp_v1_lease_proto_init() {
 	file_proto_tamp_v1_rewrite_proto_init()
 	file_proto_tamp_v1_schema_proto_init()
 	file_proto_tamp_v1_table_proto_init()
+	file_proto_tamp_v1_lease_proto_msgTypes[10].OneofWrappers = []any{}
 	file_proto_tamp_v1_lease_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -69,7 +69,9 @@ func (x *GetSchemaRequest) GetTable() string {
 // It can be repeated. Give one of arrow_schema, columns, drop and bounds.
 type DeclareSchemaRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	// Optional, with the id: the request is a conflict unless the table still has this revision.
+	Revision *uint64 `protobuf:"varint,750,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
+	Table    string  `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	// If the table has another id, the call is a conflict. 0 skips this check, which a drop may not if another table may have had the name.
 	Id uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	// The rows' schema, as an Arrow IPC message. A field with ordered categories has them in its metadata "tamp.categories",
@@ -121,6 +123,13 @@ func (x *DeclareSchemaRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use DeclareSchemaRequest.ProtoReflect.Descriptor instead.
 func (*DeclareSchemaRequest) Descriptor() ([]byte, []int) {
 	return file_proto_tamp_v1_schema_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *DeclareSchemaRequest) GetRevision() uint64 {
+	if x != nil && x.Revision != nil {
+		return *x.Revision
+	}
+	return 0
 }
 
 func (x *DeclareSchemaRequest) GetTable() string {
@@ -359,8 +368,9 @@ const file_proto_tamp_v1_schema_proto_rawDesc = "" +
 	"\n" +
 	"\x1aproto/tamp/v1/schema.proto\x12\atamp.v1\x1a\x19proto/tamp/v1/table.proto\"(\n" +
 	"\x10GetSchemaRequest\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\tR\x05table\"\xd0\x02\n" +
-	"\x14DeclareSchemaRequest\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\"\xff\x02\n" +
+	"\x14DeclareSchemaRequest\x12 \n" +
+	"\brevision\x18\xee\x05 \x01(\x04H\x00R\brevision\x88\x01\x01\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12!\n" +
 	"\farrow_schema\x18\x03 \x01(\fR\varrowSchema\x12,\n" +
@@ -371,7 +381,8 @@ const file_proto_tamp_v1_schema_proto_rawDesc = "" +
 	"\x04spec\x18\b \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12-\n" +
 	"\x06bounds\x18\x90\x03 \x01(\v2\x14.tamp.v1.ColumnNamesR\x06bounds\x12 \n" +
 	"\vmixes_int96\x18\x9a\x03 \x01(\bR\n" +
-	"mixesInt96\"#\n" +
+	"mixesInt96B\v\n" +
+	"\t_revision\"#\n" +
 	"\vColumnNames\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"\xb1\x02\n" +
 	"\vTableSchema\x12\x16\n" +
@@ -422,6 +433,7 @@ func file_proto_tamp_v1_schema_proto_init() {
 		return
 	}
 	file_proto_tamp_v1_table_proto_init()
+	file_proto_tamp_v1_schema_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

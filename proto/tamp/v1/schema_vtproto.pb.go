@@ -88,6 +88,13 @@ func (m *DeclareSchemaRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Revision != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Revision))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.MixesInt96 {
 		i--
 		if m.MixesInt96 {
@@ -396,6 +403,9 @@ func (m *DeclareSchemaRequest) SizeVT() (n int) {
 	}
 	if m.MixesInt96 {
 		n += 3
+	}
+	if m.Revision != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Revision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -858,6 +868,26 @@ func (m *DeclareSchemaRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MixesInt96 = bool(v != 0)
+		case 750:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Revision", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Revision = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

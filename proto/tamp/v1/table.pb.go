@@ -448,9 +448,12 @@ type Table struct {
 	// The open ones wait for an operator, since the history that a recovery lost may have cancelled them.
 	DeletionsPaused bool `protobuf:"varint,353,opt,name=deletions_paused,json=deletionsPaused,proto3" json:"deletions_paused,omitempty"`
 	// Only in the answer to a drop of cells: as in a Listing.
-	Doubt         string `protobuf:"bytes,40,opt,name=doubt,proto3" json:"doubt,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Doubt string `protobuf:"bytes,40,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	// The version of the last commit that gave a CommitRequest.read_version. In a published table, a replacement, a drop of
+	// cells and the removal of a file count too. Merges and other ingests do not.
+	GuardedVersion uint64 `protobuf:"varint,750,opt,name=guarded_version,json=guardedVersion,proto3" json:"guarded_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Table) Reset() {
@@ -761,6 +764,13 @@ func (x *Table) GetDoubt() string {
 		return x.Doubt
 	}
 	return ""
+}
+
+func (x *Table) GetGuardedVersion() uint64 {
+	if x != nil {
+		return x.GuardedVersion
+	}
+	return 0
 }
 
 // How long a table keeps its windows, which it reads as Unix seconds.
@@ -1477,7 +1487,7 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\trestoring\x18x \x01(\tR\trestoring\x12+\n" +
 	"\aiceberg\x18\xc2\x03 \x01(\v2\x10.tamp.v1.IcebergR\aiceberg\x12:\n" +
 	"\fdownsampling\x18\x90\x03 \x01(\v2\x15.tamp.v1.DownsamplingR\fdownsampling\x12$\n" +
-	"\rsafe_defaults\x18\xd0\x05 \x01(\bR\fsafeDefaults\"\x9f\v\n" +
+	"\rsafe_defaults\x18\xd0\x05 \x01(\bR\fsafeDefaults\"\xc9\v\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x04spec\x18\x02 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\x18\n" +
@@ -1521,7 +1531,8 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\x0eopen_deletions\x18\xdf\x02 \x01(\x04R\ropenDeletions\x12/\n" +
 	"\x13deletion_bytes_left\x18\xe0\x02 \x01(\x04R\x11deletionBytesLeft\x12*\n" +
 	"\x10deletions_paused\x18\xe1\x02 \x01(\bR\x0fdeletionsPaused\x12\x14\n" +
-	"\x05doubt\x18( \x01(\tR\x05doubt\"|\n" +
+	"\x05doubt\x18( \x01(\tR\x05doubt\x12(\n" +
+	"\x0fguarded_version\x18\xee\x05 \x01(\x04R\x0eguardedVersion\"|\n" +
 	"\tRetention\x12\x18\n" +
 	"\aseconds\x18\x01 \x01(\x04R\aseconds\x12\x16\n" +
 	"\x06cutoff\x18\x02 \x01(\x03R\x06cutoff\x12%\n" +

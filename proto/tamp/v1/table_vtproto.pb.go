@@ -271,6 +271,13 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.GuardedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GuardedVersion))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.DroppedAfterExport {
 		i--
 		if m.DroppedAfterExport {
@@ -1361,6 +1368,9 @@ func (m *Table) SizeVT() (n int) {
 	}
 	if m.DroppedAfterExport {
 		n += 3
+	}
+	if m.GuardedVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GuardedVersion))
 	}
 	if m.Dropped {
 		n += 3
@@ -3054,6 +3064,25 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DroppedAfterExport = bool(v != 0)
+		case 750:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GuardedVersion", wireType)
+			}
+			m.GuardedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GuardedVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 770:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Dropped", wireType)

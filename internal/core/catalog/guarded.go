@@ -1,0 +1,44 @@
+package catalog
+
+import "github.com/quarrystone/tamp/internal/wire"
+
+// A guarded ingest is one whose rows depend on what its writer has read, as an Iceberg engine's may. It names the version
+// that was read, and commits only if no other guarded ingest has committed since.
+//
+// For example, two writers read version 5, find no row with the key 7, and each add one. The first commits at version 6,
+// which becomes the table's guarded version. The second has read 5, so it is a conflict.
+//
+// A merge changes no row, and a plain ingest has read nothing, so it can count as coming later. Neither is a conflict.
+
+// judgeReadVersion returns nil unless an ingest is guarded and may not commit. A table's guarded version never falls,
+// so a copy of a result that was refused is refused too.
+func (c *Catalog) judgeReadVersion(t *Table, req *wire.Result) *wire.Outcome {
+	if !isGuarded(req) {
+		return nil
+	}
+	switch read := Version(req.Rare.GetReadVersion()); {
+	case read > t.version:
+		return invalid("the writer says that it read version %d, and the table has only reached %d", read, t.version)
+	case read < t.guardedVersion:
+		return conflict("the writer read version %d, and another changed the table at version %d: read it again", read, t.guardedVersion)
+	}
+	return nil
+}
+
+func isGuarded(req *wire.Result) bool { return req.Rare != nil && req.Rare.ReadVersion != nil }
+
+// noteGuarded follows an ingest's changes to its table.
+func (c *Catalog) noteGuarded(t *Table, req *wire.Result) {
+	if isGuarded(req) && req.Runs != "" {
+		t.guardedVersion = t.version
+	} else if req.Rare.GetReplace() != nil {
+		c.noteRemovedRows(t)
+	}
+}
+
+// noteRemovedRows follows a change that may have taken rows from a table. What engines have read of it is then stale.
+func (c *Catalog) noteRemovedRows(t *Table) {
+	if t.spec.GetIceberg() != nil && t.changedIn == c.entries && c.Level() >= wire.Level5 {
+		t.guardedVersion = t.version
+	}
+}
