@@ -273,7 +273,7 @@ func (r *run) load(ctx context.Context) error {
 	if r.nextRelease != "" {
 		tracks = append(tracks, r.rollUpgrade)
 	}
-	if r.nextRelease != "" || r.triesNextLevel {
+	if r.rollsToTrialLevel() || r.triesNextLevel {
 		tracks = append(tracks, r.tryNextLevel)
 	}
 	for _, t := range r.sideTables {

@@ -103,6 +103,7 @@ func (c *cluster) start(ctx context.Context, cfg config, history *recorder) (err
 					linkErr = c.startNames(nameServerFile)
 				}
 			}
+			started.Nodes[node].Install(cfg.lastRelease)
 			floor := int(cfg.rate) * snapshotBytesPerJobRate / cmp.Or(cfg.shards, cfg.nodes)
 			args := append(started.Nodes[node].SyncDelayArgs(), "--test-snapshot-floor", fmt.Sprint(floor+1))
 			if node > 0 { // These have to read their disks.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -41,7 +42,9 @@ type config struct {
 
 	addresses, periods, judge string
 
-	nextRelease    string
+	// The nodes roll from lastRelease to nextRelease. The one that no flag names is the lab's own program.
+	lastRelease, nextRelease string
+
 	triesNextLevel bool
 	resizes, grows bool
 	movesStore     bool
@@ -52,7 +55,7 @@ type config struct {
 func (c config) external() bool { return c.addresses != "" }
 
 // ownClusterFlags shape a cluster as it starts, so they cannot apply to a running one.
-var ownClusterFlags = []string{"nodes", "shards", "replicas", "lease", "delete-delay", "ship-every", "next-release", "resize", "grow", "move-store", "names", "tls", "disasters"}
+var ownClusterFlags = []string{"nodes", "shards", "replicas", "lease", "delete-delay", "ship-every", "last-release", "next-release", "resize", "grow", "move-store", "names", "tls", "disasters"}
 
 func (c *config) bind(f *flag.FlagSet) {
 	f.Uint64Var(&c.seed, "seed", 0, "seed of the workload and the faults (default: a fresh one)")
@@ -81,6 +84,7 @@ func (c *config) bind(f *flag.FlagSet) {
 	f.IntVar(&c.nodes, "nodes", 3, "coordinators to start")
 	f.IntVar(&c.shards, "shards", 0, "shards of the cluster (default: as for tamp init)")
 	f.IntVar(&c.replicas, "replicas", 0, "replicas of each shard, 3 or 5 (default: as for tamp init)")
+	f.StringVar(&c.lastRelease, "last-release", "", "`file` of the last release's tamp: start with it, roll the nodes to the lab's own program and back, and then finish the upgrade")
 	f.StringVar(&c.nextRelease, "next-release", "", "`file` of tamp, built with -tags nextlevel: roll the nodes to it and back, and then finish the upgrade")
 	f.BoolVar(&c.triesNextLevel, "try-next-level", false, "keep making the call that only that build knows, while a running cluster is upgraded from outside")
 	f.BoolVar(&c.movesStore, "move-store", false, "keep moving the store to new addresses")
@@ -120,7 +124,10 @@ func parseConfig(args []string, out io.Writer) (config, error) {
 	if !given["nodes"] {
 		c.nodes = max(c.nodes, c.replicas)
 	}
-	return c, c.check()
+	if err = c.check(); err == nil && c.lastRelease != "" {
+		c.nextRelease, err = os.Executable()
+	}
+	return c, err
 }
 
 func (c config) check() error {
@@ -157,10 +164,12 @@ func (c config) check() error {
 		return errors.New("--move-store needs every file to be in the store, so it cannot go with --crowd or --noisy")
 	case c.grows && (c.nodes < 5 || c.replicas != 3):
 		return errors.New("--grow needs --replicas 3, and 5 nodes or more")
-	case c.resizes && c.nextRelease != "":
-		return errors.New("--resize adds nodes of this release, so it cannot go with --next-release")
-	case c.names && c.nextRelease != "":
-		return errors.New("only the lab's own program asks its name server, so --names cannot go with --next-release")
+	case c.lastRelease != "" && (c.nextRelease != "" || c.triesNextLevel):
+		return errors.New("a run has one upgrade, so --last-release cannot go with --next-release or --try-next-level")
+	case c.resizes && c.lastRelease+c.nextRelease != "":
+		return errors.New("--resize adds nodes of one release, so it cannot go with --last-release or --next-release")
+	case c.names && c.lastRelease+c.nextRelease != "":
+		return errors.New("only the lab's own program asks its name server, so --names cannot go with --last-release or --next-release")
 	case c.periods != "" && !c.external() && c.judge == "":
 		return errors.New("--faults lists faults from outside, so it needs --cluster or --judge")
 	}

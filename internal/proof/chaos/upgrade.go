@@ -15,10 +15,21 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// A run with --next-release is also a rolling upgrade, to a build of tamp with the tag nextlevel. Its steps come
+// A run with --last-release is also a rolling upgrade, from a released tamp to the lab's own program. So is a run with
+// --next-release, from the lab's own program to a build of tamp with the tag nextlevel. The upgrade's steps come
 // between the episodes of the nodes' faults, so those strike the cluster at every stage.
 
 const nextLevel = wire.ReleaseLevel + 1
+
+func (c config) rollsToTrialLevel() bool { return c.nextRelease != "" && c.lastRelease == "" }
+
+// upgradedLevel returns the level at which the upgrade must end.
+func (c config) upgradedLevel() uint32 {
+	if c.rollsToTrialLevel() {
+		return nextLevel
+	}
+	return wire.ReleaseLevel
+}
 
 // An upgradeDrill counts how the next release's call was answered.
 type upgradeDrill struct{ Refused, Applied int }
@@ -29,11 +40,11 @@ type upgradeStep = func(ctx context.Context, random *rand.Rand) error
 func (r *run) rollUpgrade(ctx, loading context.Context) error {
 	random := r.plan.random(streamFaults, 0, 2)
 	nodes := random.Perm(len(r.cluster.Nodes))
-	steps := []upgradeStep{r.install(nodes[0], r.nextRelease), r.install(nodes[0], "")}
+	steps := []upgradeStep{r.install(nodes[0], r.nextRelease), r.install(nodes[0], r.lastRelease)}
 	for _, node := range nodes {
 		steps = append(steps, r.install(node, r.nextRelease))
 	}
-	steps = append(steps, r.install(nodes[1], ""), r.finishTooSoon, r.install(nodes[1], r.nextRelease), r.finishUpgrade, r.goBackTooLate)
+	steps = append(steps, r.install(nodes[1], r.lastRelease), r.finishTooSoon, r.install(nodes[1], r.nextRelease), r.finishUpgrade, r.goBackTooLate)
 	for _, step := range steps {
 		sleep(loading, r.duration/time.Duration(4*len(steps)))
 		if err := r.betweenEpisodes(ctx, func() error { return step(ctx, random) }); err != nil {
@@ -72,7 +83,7 @@ func (r *run) restartAround(ctx context.Context, random *rand.Rand, kind string,
 // install returns the step that restarts a node with another build, or with the lab's own if the path is empty.
 func (r *run) install(node int, executable string) upgradeStep {
 	kind := "upgrade"
-	if executable == "" {
+	if executable == r.lastRelease {
 		kind = "go-back"
 	}
 	return func(ctx context.Context, random *rand.Rand) error {
@@ -117,10 +128,10 @@ func (r *run) finishUpgrade(ctx context.Context, random *rand.Rand) error {
 	}
 	return await(ctx, patience, 100*time.Millisecond, 0, "upgrade not finished", func(ctx context.Context) error {
 		level, err := r.cluster.inspector.FinishUpgrade(ctx)
-		if err == nil && level != nextLevel {
+		if err == nil && level != r.upgradedLevel() {
 			return found(0, "upgrade not finished", "the level is %d; build --next-release with -tags nextlevel", level)
 		}
-		if err == nil {
+		if err == nil && r.rollsToTrialLevel() {
 			_, err = configureTrial(ctx, r.cluster.inspector, 1)
 		}
 		return err
@@ -133,7 +144,7 @@ func (r *run) goBackTooLate(ctx context.Context, random *rand.Rand) error {
 	// A fault may have replaced its folder since, and it then stores the level only once it has caught up.
 	err := await(ctx, patience, 100*time.Millisecond, 0, "level not stored", func(ctx context.Context) error {
 		status, err := admin.Status(ctx, r.cluster.inspector, r.cluster.addresses[node])
-		if err == nil && status.GetStoredLevel() != nextLevel {
+		if err == nil && status.GetStoredLevel() != r.upgradedLevel() {
 			err = fmt.Errorf("the folder of member %d is at level %d", status.GetId(), status.GetStoredLevel())
 		}
 		return err
@@ -142,7 +153,7 @@ func (r *run) goBackTooLate(ctx context.Context, random *rand.Rand) error {
 		return err
 	}
 	return r.restartAround(ctx, random, "go-back-too-late", node, func(p *local.Process) error {
-		p.Install("")
+		p.Install(r.lastRelease)
 		defer p.Install(r.nextRelease)
 		_ = p.Start(ctx) // It may end before it listens, or after.
 		select {
