@@ -79,6 +79,7 @@ func (c *Client) Flush(ctx context.Context, parts []FlushPart) error {
 		s.encoded, s.patient = buffer, true
 		s.encodeCommit(&tampv1.CommitRequest{
 			Token: p.Ingest.GetToken(), Runs: p.Runs, Producer: p.Producer, Sequence: p.Sequence, InputsHash: p.Ingest.hashes.of(p.Producer, p.Runs),
+			Declare: p.Ingest.columns.forCommit(),
 		})
 		buffer = s.encoded[len(s.encoded):]
 		s.answered = func(answer *tampv1.Answer) {

@@ -56,6 +56,12 @@ func (c *Catalog) commitIngest(l *lease, req *wire.Result, from Origin, original
 	if reason := t.noWrites(); reason != "" {
 		return c.endLate(l, reason)
 	}
+	// This is the last step that can fail, since it changes the table.
+	if columns := req.Rare.GetColumns(); columns != nil {
+		if reason := c.addColumns(t, columns); reason != "" {
+			return c.endLate(l, reason)
+		}
+	}
 	c.noteIngest(l.counter)
 	c.rememberIngest(t, req, from, original)
 	c.advanceProducer(t, req)

@@ -25,6 +25,9 @@ func CheckCommit(req *tampv1.CommitRequest) error {
 	if (req.GetProducer() == "") != (req.GetSequence() == 0) {
 		return errors.New("a producer and a sequence, from 1, go together")
 	}
+	if len(req.GetDeclare()) > 0 && req.GetReplaces() != "" {
+		return errors.New("the copy of a quarantined run has that run's rows, so it cannot declare columns")
+	}
 	files := 0
 	for _, run := range req.GetRuns() {
 		if err := checkText("a partition", run.GetPartition(), maxLabelBytes); err != nil {
@@ -117,8 +120,8 @@ func (p *Packer) Pack(req *tampv1.CommitRequest) string {
 		r.Rare = &wire.RareResult{Fault: err.Error()}
 		return string(wire.AppendResult(nil, &r))
 	}
-	if req.GetReplaces() != "" || req.GetReplace() != nil || req.GetUnchanged() {
-		r.Rare = &wire.RareResult{Replaces: req.GetReplaces(), Replace: req.GetReplace(), Unchanged: req.GetUnchanged()}
+	if req.GetReplaces() != "" || req.GetReplace() != nil || req.GetUnchanged() || len(req.GetDeclare()) > 0 {
+		r.Rare = &wire.RareResult{Replaces: req.GetReplaces(), Replace: req.GetReplace(), Unchanged: req.GetUnchanged(), Columns: newColumnsOf(req.GetDeclare())}
 	}
 	// These hold a result of one file, so nothing is allocated for it.
 	var runsSpace, packedSpace [512]byte

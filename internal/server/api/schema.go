@@ -60,7 +60,11 @@ func (s *Service) DeclareSchema(ctx context.Context, req *tampv1.DeclareSchemaRe
 	if req.Spec != nil && declarationsIn(req) == 0 {
 		return wholeSchema(req.Spec)
 	} else if req.Spec != nil {
-		return judgeDeclaration(req.Spec, req)
+		answer, err := judgeDeclaration(req.Spec, req)
+		if err == nil && answer.Misfit == "" {
+			answer.DeclareAtCommit = s.isAtLevel5()
+		}
+		return answer, err
 	}
 	for {
 		found, err := s.GetTable(ctx, &tampv1.GetTableRequest{Table: req.Table})

@@ -1093,10 +1093,10 @@ type CommitRequest struct {
 	// Optional, in place of runs and drops: no row passes any of the job's deletes, so its inputs stay.
 	Unchanged bool `protobuf:"varint,9,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
 	// Optional, for an ingest into a Parquet table: the new columns and wider types that its files need. The table gets them
-	// together with the files, so a commit that is refused leaves no column. Give the request of a dry run of DeclareSchema
-	// whose answer had declare_at_commit, with the lease's table as its spec. If another writer has meanwhile changed the
-	// table's columns in another way, the commit is late: write the files again under a new lease.
-	Declare *DeclareSchemaRequest `protobuf:"bytes,720,opt,name=declare,proto3" json:"declare,omitempty"`
+	// together with the files, so a commit that is refused leaves no column. Give the requests, at most 256, of dry runs of
+	// DeclareSchema whose answers had declare_at_commit. The first has the table's spec, and each later one goes on from the one before.
+	// If another writer has meanwhile changed the table's columns in another way, the commit is late: write the files again.
+	Declare []*DeclareSchemaRequest `protobuf:"bytes,720,rep,name=declare,proto3" json:"declare,omitempty"`
 	// Optional, for an ingest whose rows depend on what its writer has read: the version of the table that it read. The commit
 	// is a conflict if Table.guarded_version is later. Otherwise it sets that version. Needs level 5.
 	ReadVersion   *uint64 `protobuf:"varint,750,opt,name=read_version,json=readVersion,proto3,oneof" json:"read_version,omitempty"`
@@ -1197,7 +1197,7 @@ func (x *CommitRequest) GetUnchanged() bool {
 	return false
 }
 
-func (x *CommitRequest) GetDeclare() *DeclareSchemaRequest {
+func (x *CommitRequest) GetDeclare() []*DeclareSchemaRequest {
 	if x != nil {
 		return x.Declare
 	}
@@ -1712,7 +1712,7 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\vinputs_hash\x18\b \x01(\x06R\n" +
 	"inputsHash\x12\x1c\n" +
 	"\tunchanged\x18\t \x01(\bR\tunchanged\x128\n" +
-	"\adeclare\x18\xd0\x05 \x01(\v2\x1d.tamp.v1.DeclareSchemaRequestR\adeclare\x12'\n" +
+	"\adeclare\x18\xd0\x05 \x03(\v2\x1d.tamp.v1.DeclareSchemaRequestR\adeclare\x12'\n" +
 	"\fread_version\x18\xee\x05 \x01(\x04H\x00R\vreadVersion\x88\x01\x01B\x0f\n" +
 	"\r_read_version\"\xb5\x02\n" +
 	"\vReplacement\x12\x19\n" +

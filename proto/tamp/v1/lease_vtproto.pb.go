@@ -767,17 +767,19 @@ func (m *CommitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
-	if m.Declare != nil {
-		size, err := m.Declare.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+	if len(m.Declare) > 0 {
+		for iNdEx := len(m.Declare) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Declare[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2d
+			i--
+			dAtA[i] = 0x82
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x2d
-		i--
-		dAtA[i] = 0x82
 	}
 	if m.Unchanged {
 		i--
@@ -1546,9 +1548,11 @@ func (m *CommitRequest) SizeVT() (n int) {
 	if m.Unchanged {
 		n += 2
 	}
-	if m.Declare != nil {
-		l = m.Declare.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	if len(m.Declare) > 0 {
+		for _, e := range m.Declare {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.ReadVersion != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ReadVersion))
@@ -3775,10 +3779,8 @@ func (m *CommitRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Declare == nil {
-				m.Declare = &DeclareSchemaRequest{}
-			}
-			if err := m.Declare.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.Declare = append(m.Declare, &DeclareSchemaRequest{})
+			if err := m.Declare[len(m.Declare)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -1,0 +1,33 @@
+package catalog
+
+import (
+	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// addColumns gives a table the columns that an ingest's files need, in the command that commits those files. It returns why
+// it cannot, or "". A column's type is fixed for good, so a write that is refused must not leave one behind.
+//
+// The door worked out the new spec from the one that the writer had seen. If another writer has added a different column since,
+// storing the new spec would take that column away again, so the commit has to be repeated. If the other writer has added
+// the very same columns, as a fleet does when it is upgraded, there is nothing left to add.
+func (c *Catalog) addColumns(t *Table, columns *wire.NewColumns) string {
+	switch {
+	case c.Level() < wire.Level5:
+		return "the table's shard has yet to reach level 5, which columns in a commit need"
+	case t.spec.GetFormat() != parquetFormat:
+		return "only a Parquet table has columns"
+	case columns.GetFormatOptions() == t.spec.GetFormatOptions() && columns.GetSchema() == t.spec.GetSchema():
+		return ""
+	case columns.GetExtends() != rules.HashOfDeclaration(t.spec):
+		return "the table's columns changed after these files were written for them"
+	}
+	alter := &tampv1.AlterTableRequest{
+		Table: t.spec.GetName(), Id: uint64(t.table), Revision: t.revision, FormatOptions: columns.GetFormatOptions(), Schema: columns.GetSchema(),
+	}
+	outcome := c.applyAndRemember(&wire.Command{
+		Op: &wire.Command_AlterTable{AlterTable: alter}, Extends: &wire.TableRevision{Table: alter.Id, Revision: alter.Revision},
+	})
+	return outcome.GetRefusal().GetReason()
+}
