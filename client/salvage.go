@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -10,10 +12,12 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// Salvage commits copies of the ingests that takeovers have left out. See docs/recovery.md. The report counts only what the last try did.
-// If that did nothing after a try that went unanswered, the outcome is unknown.
+// Salvage commits copies of the ingests that takeovers have left out. See docs/recovery.md. The report covers every try of the call.
+// Until an upgrade to level 5 is finished it covers only the last, so if that did nothing after a try that went unanswered, the outcome is unknown.
 func (c *Client) Salvage(ctx context.Context, req *tampv1.SalvageRequest) (*tampv1.SalvageReport, error) {
-	req = proto.CloneOf(req)
+	req = proto.CloneOf(cmp.Or(req, &tampv1.SalvageRequest{}))
+	// A member of an earlier release knows nothing of Last, and would salvage.
+	req.Request, req.DryRun = cmp.Or(req.Request, rand.Uint64()|1), req.DryRun || req.Last
 	var report *tampv1.SalvageReport
 	var sent tries
 	err := c.retry(ctx, func(ctx context.Context, n *node, _ func()) (err error) {
@@ -24,7 +28,7 @@ func (c *Client) Salvage(ctx context.Context, req *tampv1.SalvageRequest) (*tamp
 		return sent.judge(err)
 	})
 	didAny := func(t *tampv1.TableSalvage) bool { return t.GetCommitted()+t.GetGivenUp() > 0 }
-	if err == nil && sent.unanswered && !req.GetDryRun() && !slices.ContainsFunc(report.GetTables(), didAny) {
+	if err == nil && sent.unanswered && !req.GetDryRun() && !report.GetOfAllTries() && !slices.ContainsFunc(report.GetTables(), didAny) {
 		return nil, fmt.Errorf("%w (one try went unanswered, and may have salvaged or given up ingests, since the next did neither)", ErrUnknown)
 	}
 	return report, err

@@ -3,10 +3,12 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -17,6 +19,7 @@ type salvageCmd struct {
 	AsNewest      bool          `commandLineOnly:"" help:"Go on in a newest-wins table that has had other writes, although the salvaged rows then hide those."`
 	UndoDeletions bool          `commandLineOnly:"" help:"Go on in a table from which rows have been deleted since, although the salvaged rows may be among them."`
 	GiveUp        bool          `commandLineOnly:"" help:"Forget each ingest that cannot be committed, and go on with the next. Its uploads stay."`
+	Last          bool          `commandLineOnly:"" help:"Only show what the last salvage did, as when its answer was lost. The cluster keeps that for a day."`
 	RemoveUploads bool          `commandLineOnly:"" help:"Afterwards, and by itself: delete the uploads of earlier epochs that no table has."`
 	Yes           bool          `short:"y" commandLineOnly:"" help:"With --remove-uploads: do it. Without this, it only counts them."`
 	Timeout       time.Duration `default:"1h" help:"How long to wait for the cluster, which copies or lists the objects."`
@@ -32,13 +35,21 @@ func (c *salvageCmd) Run(ctx context.Context, out *console) error {
 	if c.RemoveUploads && (len(c.Tables) > 0 || c.AsNewest || c.UndoDeletions || c.GiveUp) || c.Yes && (!c.RemoveUploads || c.DryRun) {
 		return usagef("--remove-uploads is for the whole cluster, and takes only --yes or --dry-run")
 	}
+	if c.Last && (len(c.Tables) > 0 || c.DryRun || c.AsNewest || c.UndoDeletions || c.GiveUp || c.RemoveUploads) {
+		return usagef("--last only shows a report, so it takes no tables and no other options")
+	}
 	return connectFlags{c.clusterFlag, c.Timeout}.call(ctx, func(ctx context.Context, conn *connection) error {
 		if c.RemoveUploads {
 			return c.removeUploads(ctx, out, conn)
 		}
-		report, err := conn.Salvage(ctx, &tampv1.SalvageRequest{TableNames: c.Tables, DryRun: c.DryRun, AsNewest: c.AsNewest, UndoDeletions: c.UndoDeletions, GiveUp: c.GiveUp})
-		if err != nil {
+		report, err := conn.Salvage(ctx, &tampv1.SalvageRequest{TableNames: c.Tables, DryRun: c.DryRun, AsNewest: c.AsNewest, UndoDeletions: c.UndoDeletions, GiveUp: c.GiveUp, Last: c.Last})
+		switch {
+		case errors.Is(err, client.ErrUnknown):
+			return fmt.Errorf(`%w. "tamp salvage --last" shows what was done`, err)
+		case err != nil:
 			return err
+		case c.Last && !report.OfAllTries:
+			return errors.New(`the cluster keeps no reports until its upgrade is finished: see "tamp upgrade status"`)
 		}
 		return c.print(out, report)
 	})
@@ -48,7 +59,11 @@ func (c *salvageCmd) print(out *console, report *tampv1.SalvageReport) error {
 	if report.Unlisted > 0 {
 		fmt.Fprintf(out.stderr, "There was no room to remember %s. Have writers replay, or see \"Salvage\" in docs/recovery.md.\n", words.Plural(report.Unlisted, "other ingest"))
 	}
-	printLostChanges(out, report.Changes)
+	printLostChanges(out, report.Changes, c.Last)
+	if len(report.Tables) == 0 && c.Last {
+		fmt.Fprintln(out.stdout, "No salvage has committed or given up an ingest in the last day.")
+		return nil
+	}
 	if len(report.Tables) == 0 && len(c.Tables) > 0 {
 		fmt.Fprintln(out.stdout, `There is nothing to salvage in tables of those names. For the others, see "tamp salvage --dry-run".`)
 		return nil
@@ -83,8 +98,10 @@ func (c *salvageCmd) print(out *console, report *tampv1.SalvageReport) error {
 	return nil
 }
 
-func printLostChanges(out *console, changes []*tampv1.LostChange) {
-	if len(changes) > 0 {
+func printLostChanges(out *console, changes []*tampv1.LostChange, givenUp bool) {
+	if len(changes) > 0 && givenUp {
+		fmt.Fprintln(out.stdout, "The last salvage gave up these changes, which a takeover had left out.")
+	} else if len(changes) > 0 {
 		fmt.Fprintln(out.stdout, "A takeover has left out these changes, which no salvage repeats. Repeat those that are still wanted, unless you have, and then forget the list with --give-up.")
 	}
 	for _, change := range changes {

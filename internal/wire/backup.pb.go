@@ -197,9 +197,7 @@ type Backups struct {
 	// A takeover has tagged the head already, so the epoch that it begins needs no other tag.
 	HeadTagged bool `protobuf:"varint,10,opt,name=head_tagged,json=headTagged,proto3" json:"head_tagged,omitempty"`
 	// Only in shard 0, from level 4: counts the KEEPs for tables' restores.
-	CopyUses uint64 `protobuf:"varint,30,opt,name=copy_uses,json=copyUses,proto3" json:"copy_uses,omitempty"`
-	// For LACK.
-	Shard         uint32 `protobuf:"varint,770,opt,name=shard,proto3" json:"shard,omitempty"`
+	CopyUses      uint64 `protobuf:"varint,30,opt,name=copy_uses,json=copyUses,proto3" json:"copy_uses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -321,13 +319,6 @@ func (x *Backups) GetHeadTagged() bool {
 func (x *Backups) GetCopyUses() uint64 {
 	if x != nil {
 		return x.CopyUses
-	}
-	return 0
-}
-
-func (x *Backups) GetShard() uint32 {
-	if x != nil {
-		return x.Shard
 	}
 	return 0
 }
@@ -598,7 +589,9 @@ type BackupStep struct {
 	// For DELETE.
 	Delete *v1.DeleteBackupRequest `protobuf:"bytes,11,opt,name=delete,proto3" json:"delete,omitempty"`
 	// For an UNKEEP of copies: the register's copy_uses, from before the door looked at those tables.
-	CopyUses      uint64 `protobuf:"varint,30,opt,name=copy_uses,json=copyUses,proto3" json:"copy_uses,omitempty"`
+	CopyUses uint64 `protobuf:"varint,30,opt,name=copy_uses,json=copyUses,proto3" json:"copy_uses,omitempty"`
+	// For LACK.
+	Shard         uint32 `protobuf:"varint,770,opt,name=shard,proto3" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -720,6 +713,13 @@ func (x *BackupStep) GetDelete() *v1.DeleteBackupRequest {
 func (x *BackupStep) GetCopyUses() uint64 {
 	if x != nil {
 		return x.CopyUses
+	}
+	return 0
+}
+
+func (x *BackupStep) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
 	}
 	return 0
 }
@@ -858,7 +858,7 @@ var File_internal_wire_backup_proto protoreflect.FileDescriptor
 
 const file_internal_wire_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/backup.proto\x12\ttamp.wire\x1a\x1aproto/tamp/v1/backup.proto\"\xc7\x03\n" +
+	"\x1ainternal/wire/backup.proto\x12\ttamp.wire\x1a\x1aproto/tamp/v1/backup.proto\"\xb0\x03\n" +
 	"\aBackups\x12+\n" +
 	"\x05holds\x18\x01 \x03(\v2\x15.tamp.wire.BackupHoldR\x05holds\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12!\n" +
@@ -876,8 +876,7 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\vhead_tagged\x18\n" +
 	" \x01(\bR\n" +
 	"headTagged\x12\x1b\n" +
-	"\tcopy_uses\x18\x1e \x01(\x04R\bcopyUses\x12\x15\n" +
-	"\x05shard\x18\x82\x06 \x01(\rR\x05shard\"\xc9\x03\n" +
+	"\tcopy_uses\x18\x1e \x01(\x04R\bcopyUses\"\xc9\x03\n" +
 	"\n" +
 	"BackupHold\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x16\n" +
@@ -902,7 +901,7 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x1a\n" +
 	"\brecovery\x18\x04 \x01(\bR\brecovery\x12 \n" +
 	"\vlacks_files\x18\x82\x06 \x01(\bR\n" +
-	"lacksFiles\"\xc6\x05\n" +
+	"lacksFiles\"\xdd\x05\n" +
 	"\n" +
 	"BackupStep\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.tamp.wire.BackupStep.KindR\x04kind\x12\x0e\n" +
@@ -918,7 +917,8 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\x04uses\x18\n" +
 	" \x01(\v2\x13.tamp.v1.BackupUsesR\x04uses\x124\n" +
 	"\x06delete\x18\v \x01(\v2\x1c.tamp.v1.DeleteBackupRequestR\x06delete\x12\x1b\n" +
-	"\tcopy_uses\x18\x1e \x01(\x04R\bcopyUses\"\x93\x02\n" +
+	"\tcopy_uses\x18\x1e \x01(\x04R\bcopyUses\x12\x15\n" +
+	"\x05shard\x18\x82\x06 \x01(\rR\x05shard\"\x93\x02\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13KIND_START_SCHEDULE\x10\x01\x12\x0e\n" +

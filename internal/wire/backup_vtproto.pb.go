@@ -51,13 +51,6 @@ func (m *Backups) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Shard != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Shard))
-		i--
-		dAtA[i] = 0x30
-		i--
-		dAtA[i] = 0x90
-	}
 	if m.CopyUses != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopyUses))
 		i--
@@ -433,6 +426,13 @@ func (m *BackupStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Shard != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Shard))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.CopyUses != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopyUses))
 		i--
@@ -718,9 +718,6 @@ func (m *Backups) SizeVT() (n int) {
 	if m.CopyUses != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CopyUses))
 	}
-	if m.Shard != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Shard))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -887,6 +884,9 @@ func (m *BackupStep) SizeVT() (n int) {
 	}
 	if m.CopyUses != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CopyUses))
+	}
+	if m.Shard != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Shard))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1226,25 +1226,6 @@ func (m *Backups) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CopyUses |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 770:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Shard", wireType)
-			}
-			m.Shard = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Shard |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2255,6 +2236,25 @@ func (m *BackupStep) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CopyUses |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 770:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shard", wireType)
+			}
+			m.Shard = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Shard |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

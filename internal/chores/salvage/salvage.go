@@ -5,6 +5,7 @@
 package salvage
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -79,13 +80,17 @@ func (s Salvager) log(ctx context.Context, shard uint32, step *wire.SalvageStep)
 func (s Salvager) Salvage(ctx context.Context, req *tampv1.SalvageRequest) (*tampv1.SalvageReport, error) {
 	reports := make([]*tampv1.SalvageReport, s.Shards)
 	err := s.eachShard(ctx, func(ctx context.Context, shard uint32) (err error) {
-		reports[shard], err = s.ofShard(ctx, shard, req)
+		if req.GetLast() {
+			reports[shard], err = s.lastOfShard(ctx, shard)
+		} else {
+			reports[shard], err = s.ofShard(ctx, shard, req)
+		}
 		return err
 	})
-	all := &tampv1.SalvageReport{}
+	all := &tampv1.SalvageReport{OfAllTries: true}
 	for _, report := range reports {
 		all.Tables, all.Unlisted = append(all.Tables, report.GetTables()...), all.Unlisted+report.GetUnlisted()
-		all.Changes = append(all.Changes, report.GetChanges()...)
+		all.Changes, all.OfAllTries = append(all.Changes, report.GetChanges()...), all.OfAllTries && report.GetOfAllTries()
 	}
 	if len(all.Changes) > maxChangesNamed {
 		all.Changes = append(all.Changes[:maxChangesNamed], &tampv1.LostChange{Description: "more changes, which a salvage of their own tables names"})
@@ -102,6 +107,9 @@ func (s Salvager) ofShard(ctx context.Context, shard uint32, req *tampv1.Salvage
 	report := &tampv1.SalvageReport{}
 	var names []string
 	var hasChanges bool
+	// This stays 0 unless the shard can keep a report.
+	var request uint64
+	byNumber := map[uint64]*tampv1.TableSalvage{}
 	lists := map[string][]*list{}
 	for next := uint64(0); ; {
 		asked, err := s.log(ctx, shard, &wire.SalvageStep{List: next})
@@ -109,7 +117,9 @@ func (s Salvager) ofShard(ctx context.Context, shard uint32, req *tampv1.Salvage
 			return nil, err
 		}
 		page := asked.GetSalvage().GetPage()
-		hasChanges = asked.GetSalvage().GetHasChanges()
+		if hasChanges = asked.GetSalvage().GetHasChanges(); asked.GetCluster().GetLevel() >= wire.Level5 && !req.GetDryRun() {
+			request = cmp.Or(request, req.GetRequest(), s.Env.Uint64()|1)
+		}
 		if report.Unlisted, next = asked.GetSalvage().GetUnlisted(), page.GetNumber()+1; page == nil {
 			break
 		}
@@ -119,6 +129,7 @@ func (s Salvager) ofShard(ctx context.Context, shard uint32, req *tampv1.Salvage
 			}
 			l := &list{Salvager: s, req: req, shard: shard, number: page.GetNumber(), did: &tampv1.TableSalvage{Table: name}, consent: catalog.Consent{Blind: req.GetRepeated()}}
 			l.ingests, report.Tables = asked.GetSalvage().GetDid().GetLeft(), append(report.Tables, l.did)
+			l.request, byNumber[l.number] = request, l.did
 			place := len(lists[name])
 			if slices.ContainsFunc(page.GetIngests(), catalog.IsSalvagedCopy) {
 				place = 0 // It has lost the start of an earlier list again.
@@ -129,8 +140,12 @@ func (s Salvager) ofShard(ctx context.Context, shard uint32, req *tampv1.Salvage
 	err := s.each(ctx, len(names), parallelTables, func(ctx context.Context, i int) error { return runInOrder(ctx, lists[names[i]]) })
 	if err == nil && hasChanges {
 		var asked *wire.Outcome
-		asked, err = s.log(ctx, shard, &wire.SalvageStep{Kind: wire.SalvageStep_KIND_CHANGES, Tables: req.GetTableNames(), GiveUp: req.GetGiveUp() && !req.GetDryRun()})
+		asked, err = s.log(ctx, shard, &wire.SalvageStep{Kind: wire.SalvageStep_KIND_CHANGES, Tables: req.GetTableNames(), GiveUp: req.GetGiveUp() && !req.GetDryRun(), Request: request})
 		report.Changes = asked.GetSalvage().GetChanges()
+	}
+	if err == nil && request != 0 {
+		err = s.addEarlierTries(ctx, shard, request, report, byNumber)
+		report.OfAllTries = request == req.GetRequest()
 	}
 	if err == nil && !req.GetDryRun() {
 		// An earlier try may have committed the last of them.
@@ -160,6 +175,7 @@ type list struct {
 	req       *tampv1.SalvageRequest
 	shard     uint32
 	number    uint64
+	request   uint64
 	ingests   uint64 // At first.
 	did       *tampv1.TableSalvage
 	consent   catalog.Consent
@@ -175,7 +191,7 @@ type list struct {
 func (l *list) step(ctx context.Context, kind wire.SalvageStep_Kind, id uint64, token *tampv1.Token) (*wire.Outcome, error) {
 	step := &wire.SalvageStep{
 		Kind: kind, List: l.number, Id: id, Token: token, AsNewest: l.req.GetAsNewest(), GiveUp: l.givingUp, UndoDeletions: l.req.GetUndoDeletions(),
-		Misfit: l.misfit, Terms: l.terms, Missing: l.missing,
+		Misfit: l.misfit, Terms: l.terms, Missing: l.missing, Request: l.request,
 	}
 	if kind != wire.SalvageStep_KIND_FORECAST {
 		step.Missing = slices.DeleteFunc(slices.Clone(l.missing), func(other uint64) bool { return other != id })

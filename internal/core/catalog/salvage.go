@@ -25,6 +25,12 @@ const MaxForgottenNamed = 1000
 func init() {
 	register[*wire.Command_Salvage]((*wire.Command).GetSalvage, command[*wire.SalvageStep]{
 		gate: (*Catalog).RefuseWrite, check: unchecked[*wire.SalvageStep], needs: (*Catalog).needsOfSalvage, applyAs: (*Catalog).salvageStep,
+		level: func(step *wire.SalvageStep) uint32 {
+			if step.GetRequest() != 0 || step.GetKind() == wire.SalvageStep_KIND_REPORT {
+				return wire.Level5
+			}
+			return 0
+		},
 	})
 }
 
@@ -62,6 +68,9 @@ func (c *Catalog) salvageStep(cmd *wire.Command, step *wire.SalvageStep) *wire.O
 	switch {
 	case step.Kind == wire.SalvageStep_KIND_CHANGES:
 		answer.Changes = c.lostChanges(step.Tables, step.GiveUp)
+		c.keepGivenUpChanges(step, answer.Changes)
+	case step.Kind == wire.SalvageStep_KIND_REPORT:
+		answer.Kept = keptSalvage.get(c)
 	case step.Kind == wire.SalvageStep_KIND_ASK && index < len(lists):
 		c.pageOf(lists[index], step.Offset, answer)
 	case found && step.Terms != c.termsOf(lists[index]):
@@ -281,11 +290,13 @@ func (c *Catalog) salvageFirst(owner uint64, index int, step *wire.SalvageStep, 
 	switch {
 	case !c.tally(did, step.GiveUp, in, replayed, obstacle):
 		did.Left = uint64(len(list.Ingests))
+		return &wire.Outcome{}
 	case obstacle != "":
 		c.endLost(index, hashOfLost(in))
 	default:
 		c.endLost(index, 0)
 	}
+	c.keepSalvaged(step.Request, list, did)
 	return &wire.Outcome{}
 }
 
