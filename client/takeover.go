@@ -1,9 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -17,11 +21,17 @@ var ErrTakeoverUnheard = fmt.Errorf("%w (one try went unanswered, and may have m
 func (c *Client) Takeover(ctx context.Context, req *tampv1.TakeoverRequest, waiting func(reason string)) (*tampv1.TakeoverReport, error) {
 	var taken []*tampv1.ShardTakeover
 	var sent tries
+	req = proto.CloneOf(cmp.Or(req, &tampv1.TakeoverRequest{}))
+	// A member of an earlier release knows nothing of Last, and would go ahead.
+	req.Request, req.AcceptDataLoss = cmp.Or(req.Request, rand.Uint64()|1), req.AcceptDataLoss && !req.Last
 	for {
 		report, err := changeAfter(ctx, c, &sent, tampv1.TampClient.Takeover, req)
 		if err != nil {
 			return nil, err
 		}
+		taken = slices.DeleteFunc(taken, func(earlier *tampv1.ShardTakeover) bool {
+			return slices.ContainsFunc(report.GetShards(), func(s *tampv1.ShardTakeover) bool { return s.GetShard() == earlier.GetShard() })
+		})
 		if taken = slices.Concat(taken, report.GetShards()); report.GetWaiting() == "" {
 			if report.Shards = taken; len(taken) == 0 && sent.unanswered && req.GetAcceptDataLoss() {
 				return report, ErrTakeoverUnheard
@@ -47,7 +57,8 @@ func (c *Client) OverrideWith(ctx context.Context, address string, req *tampv1.O
 
 // MoveOptions lift the checks of a move of the store, or of a change of its lease.
 type MoveOptions struct {
-	// AllowMissing gives up the files and backups that the new store lacks.
+	// AllowMissing gives up the files and backups that the new store lacks, unless the present store still has them. The settings that
+	// the move returns name them in their StoreMove.
 	AllowMissing bool
 	// OldStoreGone moves though the present store cannot record that.
 	OldStoreGone bool

@@ -43,18 +43,19 @@ type backupListCmd struct {
 }
 
 type listedBackup struct {
-	ID       string    `json:"id"`
-	Time     time.Time `json:"time"`
-	Complete bool      `json:"complete"`
-	Shards   uint32    `json:"shards"`
-	Bytes    int64     `json:"bytes"`
-	Epoch    bool      `json:"epoch,omitempty"`
-	Recovery bool      `json:"recovery,omitempty"`
-	ClonedAs []string  `json:"cloned_as,omitempty"`
-	Exported bool      `json:"exported,omitempty"`
-	Exports  []string  `json:"exports,omitempty"`
-	Missing  bool      `json:"missing,omitempty"`
-	Unread   bool      `json:"unread,omitempty"`
+	ID         string    `json:"id"`
+	Time       time.Time `json:"time"`
+	Complete   bool      `json:"complete"`
+	Shards     uint32    `json:"shards"`
+	Bytes      int64     `json:"bytes"`
+	Epoch      bool      `json:"epoch,omitempty"`
+	Recovery   bool      `json:"recovery,omitempty"`
+	ClonedAs   []string  `json:"cloned_as,omitempty"`
+	Exported   bool      `json:"exported,omitempty"`
+	Exports    []string  `json:"exports,omitempty"`
+	Missing    bool      `json:"missing,omitempty"`
+	Unread     bool      `json:"unread,omitempty"`
+	LacksFiles bool      `json:"lacks_files,omitempty"`
 }
 
 func (c *backupListCmd) Run(ctx context.Context, out *console) error {
@@ -71,7 +72,7 @@ func (c *backupListCmd) Run(ctx context.Context, out *console) error {
 			for _, in := range infos {
 				listed := listedBackup{
 					ID: in.ID.String(), Time: in.ID.Time(), Shards: in.Shards, Bytes: in.Bytes, Epoch: in.Epoch, ClonedAs: clonesOf(in), Exported: in.Uses.GetExported(),
-					Complete: in.Complete() && !c.Quick, Unread: in.Complete() && c.Quick, Missing: in.Missing(), Exports: exportsOf(in), Recovery: in.Recovery,
+					Complete: in.Complete() && !c.Quick && !in.LacksFiles, LacksFiles: in.LacksFiles, Unread: in.Complete() && c.Quick, Missing: in.Missing(), Exports: exportsOf(in), Recovery: in.Recovery,
 				}
 				err = errors.Join(err, printJSON(out.stdout, listed))
 			}
@@ -112,6 +113,8 @@ func showExport(unixMs int64) string {
 func (c *backupListCmd) stateOf(in backup.Info) string {
 	state := "unfinished"
 	switch {
+	case in.Complete() && in.LacksFiles:
+		state = "lacks files"
 	case in.Complete() && c.Quick:
 		state = "unread"
 	case in.Complete():

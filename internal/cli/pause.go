@@ -146,6 +146,15 @@ func (c *switchFlags) set(ctx context.Context, out *console, paused bool, export
 			return err
 		}
 		fmt.Fprintf(out.stdout, "%s %s for %s.\n", what, switchWord(paused), words.Plural(done, "table"))
+		if c.Deleting && !paused && len(c.Tables) == 0 {
+			dropped, err := conn.ResumeDropped(ctx, c.Prefix)
+			if err != nil {
+				return fmt.Errorf("deleting may still be paused in dropped tables, and repeating this is safe: %w", err)
+			}
+			if dropped > 0 {
+				fmt.Fprintf(out.stdout, "Deleting is on for %s too.\n", words.Plural(dropped, "dropped table"))
+			}
+		}
 		if n := found - len(tables); n > 0 {
 			fmt.Fprintf(out.stderr, "tamp: note: left alone: %s that had been exported. If no cluster needs the files, add --exported.\n", words.Plural(n, "table"))
 		}

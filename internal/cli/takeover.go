@@ -19,7 +19,7 @@ type takeoverFlags struct {
 	AcceptDataLoss bool   `commandLineOnly:"" help:"Go ahead, though what never reached the store may be lost, and any other cluster on it stops. Without this, only say what would happen."`
 	MovedTo        string `commandLineOnly:"" placeholder:"URL" help:"Go on in the store at this address, to which the cluster has moved or the bucket was copied."`
 	OldStoreGone   bool   `commandLineOnly:"" help:"Go on in a store that the cluster has left, since the one that it went to is gone. With --moved-to, mark the present store as left."`
-	AllowMissing   bool   `commandLineOnly:"" help:"Give up the files that the store lacks."`
+	AllowMissing   bool   `commandLineOnly:"" help:"Give up the files that the store lacks, unless the store that is being left still has them."`
 	GiveUpCommits  bool   `commandLineOnly:"" help:"Go on from a history that lacks commits which had been saved to a store. No salvage brings those back."`
 }
 
@@ -33,6 +33,7 @@ const afterTakeover = `Deleting and retention are paused. Run "tamp salvage", ha
 
 type takeoverCmd struct {
 	takeoverFlags
+	Last    bool          `commandLineOnly:"" help:"Only show the report of each shard's last takeover, as when its answer was lost. The cluster keeps that for a day."`
 	Timeout time.Duration `default:"1h" help:"How long to wait for the cluster, which reads its history and looks for every file."`
 	clusterFlag
 }
@@ -43,6 +44,9 @@ func (*takeoverCmd) Help() string {
 }
 
 func (c *takeoverCmd) Run(ctx context.Context, out *console) error {
+	if c.Last && c.takeoverFlags != (takeoverFlags{}) {
+		return usagef("--last only shows a report, so it takes no other options")
+	}
 	cl, nodes, err := c.dial(nil)
 	if err != nil {
 		return err
@@ -53,7 +57,9 @@ func (c *takeoverCmd) Run(ctx context.Context, out *console) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
-	report, err := cl.Takeover(ctx, c.request(), out.sayWaiting)
+	req := c.request()
+	req.Last = c.Last
+	report, err := cl.Takeover(ctx, req, out.sayWaiting)
 	if errors.Is(err, client.ErrTakeoverUnheard) {
 		return fmt.Errorf(`%w. See "tamp status" and "tamp credential list". If it did: %s`, err, afterTakeover)
 	} else if err != nil {
@@ -61,6 +67,9 @@ func (c *takeoverCmd) Run(ctx context.Context, out *console) error {
 	}
 	printTakeover(out, report.Shards)
 	switch adopts := slices.ContainsFunc(report.Shards, (*tampv1.ShardTakeover).GetAdopts); {
+	case c.Last && len(report.Shards) == 0:
+		fmt.Fprintln(out.stdout, "No shard that has a leader has kept a report of a takeover.")
+	case c.Last:
 	case len(report.Shards) == 0:
 		fmt.Fprintln(out.stdout, "No shard that has a leader needs a takeover.")
 	case !c.AcceptDataLoss:
@@ -88,12 +97,13 @@ func printTakeover(out *console, shards []*tampv1.ShardTakeover) {
 		return
 	}
 	adopting := 0
-	var files, missing uint64
+	var files, missing, ofBackups uint64
 	for _, s := range shards {
 		if s.Adopts {
 			adopting++
 		}
 		files, missing = files+s.Files.GetFiles(), missing+s.Files.GetMissingFiles()
+		ofBackups += s.Files.GetMissingOfBackups()
 		for _, fault := range s.Faults {
 			fmt.Fprintln(out.stderr, "Passed over:", words.Printable(fault))
 		}
@@ -105,8 +115,15 @@ func printTakeover(out *console, shards []*tampv1.ShardTakeover) {
 		fmt.Fprintf(out.stdout, "The store's history ends at %s, and was last written by %s.\n", time.UnixMilli(newest.HeadUnixMs).UTC().Format(time.RFC3339), words.Printable(newest.Writer))
 	}
 	fmt.Fprintf(out.stdout, "Shards that go on from the store: %d. From their own disks: %d.\nFiles needed: %d; missing from the store: %d.\n", adopting, len(shards)-adopting, files, missing)
+	if ofBackups > 0 {
+		fmt.Fprintf(out.stdout, "Missing files that are in no table, and that only backups need: %d.\n", ofBackups)
+	}
 	var undone []*tampv1.UndoneDeletions
 	for _, s := range shards {
+		for _, table := range s.HandedOver {
+			fmt.Fprintf(out.stdout, "Table %q is left out. It was exported and dropped, so its importer may delete its files. "+
+				"If you need its rows here, copy them with \"tamp table restore --as\".\n", table)
+		}
 		undone = append(undone, s.Undone...)
 	}
 	printUndone(out.stdout, undone, "afterwards")

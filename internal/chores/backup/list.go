@@ -23,8 +23,10 @@ type Info struct {
 	Epoch     bool
 	// Recovery is set if the epoch was a recovery's, so that it never expires.
 	Recovery bool
-	Uses     *tampv1.BackupUses
-	Shards   uint32
+	// LacksFiles is set if it names files that were given up. Its other tables can still be restored.
+	LacksFiles bool
+	Uses       *tampv1.BackupUses
+	Shards     uint32
 	// Bytes is what a restore of it reads.
 	Bytes int64
 
@@ -212,7 +214,7 @@ func infosOf(held *tampv1.HeldBackups) (infos []Info, err error) {
 		}
 		infos = append(infos, Info{
 			ID: id, Chain: held.GetChain(), OldLayout: record.OldLayout, Epoch: b.GetEpoch(), Recovery: catalog.IsOfRecovery(record), Uses: b.GetUses(),
-			Shards: uint32(len(record.Parts)), finished: b.GetComplete(), parts: record.Parts,
+			LacksFiles: catalog.LacksFiles(record), Shards: uint32(len(record.Parts)), finished: b.GetComplete(), parts: record.Parts,
 		})
 	}
 	return infos, nil

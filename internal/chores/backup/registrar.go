@@ -131,7 +131,7 @@ func (r *registrar) tell(ctx context.Context, shard uint32) error {
 	}
 	// The first shard follows nobody, so it is only asked for its parts.
 	if shard != r.id {
-		outcome, err := r.Log(ctx, shard, commandOf(r.settled))
+		outcome, err := r.Log(ctx, shard, commandOf(catalog.FollowStepOf(r.seen, shard)))
 		if err = cmp.Or(err, r.disown(ctx, shard, outcome)); err != nil {
 			return err
 		}
@@ -148,13 +148,13 @@ func (r *registrar) tell(ctx context.Context, shard uint32) error {
 	outcome, err := r.Log(ctx, shard, commandOf(again))
 	for _, tag := range outcome.GetTags() {
 		if p := r.running[tag.Id]; p != nil && p.request == tag.Request && tag.Settled {
-			p.parts[shard] = &wire.TagLink{Link: tag.At.GetLink(), Number: tag.At.GetNumber(), Recovery: tag.Recovery}
+			p.parts[shard] = &wire.TagLink{Link: tag.At.GetLink(), Number: tag.At.GetNumber(), Recovery: tag.Recovery, LacksFiles: tag.At.GetLacksFiles()}
 		}
 	}
 	return err
 }
 
-// disown withdraws the complete backups among a shard's answer, since nothing holds their files there. The answer counts
+// disown withdraws the complete backups among a shard's answer, since nothing holds their parts there. The answer counts
 // only once it is settled: a shard that is stale, or has yet to be restored, will get their tags from the store.
 func (r *registrar) disown(ctx context.Context, shard uint32, answer *wire.Outcome) (err error) {
 	unheld := catalog.BackupsIn(&wire.Backups{Holds: answer.GetTags()}, wire.BackupState_BACKUP_STATE_COMPLETE)
@@ -165,9 +165,7 @@ func (r *registrar) disown(ctx context.Context, shard uint32, answer *wire.Outco
 		return cmp.Or(err, errNewHistory)
 	}
 	for _, h := range unheld {
-		step := stepOn(IDOf(h), wire.BackupStep_KIND_DISOWN)
-		step.Request = h.Request
-		_, logErr := Log(ctx, r, step)
+		_, logErr := Log(ctx, r, catalog.DisownStep(h))
 		err = cmp.Or(err, logErr)
 	}
 	return err
@@ -210,7 +208,13 @@ func (r *registrar) complete(ctx context.Context, v view, h *wire.BackupHold, pa
 	}
 	step := stepOn(IDOf(h), wire.BackupStep_KIND_COMPLETE)
 	step.Parts = parts
-	if h, err = Log(ctx, r, step); h.GetState() == wire.BackupState_BACKUP_STATE_COMPLETE {
+	switch h, err = Log(ctx, r, step); {
+	case h.GetState() != wire.BackupState_BACKUP_STATE_COMPLETE:
+	case !in.whole:
+		r.log.Warn("the store lacks part of the backup of a cold start or a takeover, so it is listed as missing", "backup", IDOf(h))
+	case catalog.LacksFiles(h):
+		r.log.Warn(`a new backup names files that were given up: see "tamp verify"`, "backup", IDOf(h))
+	default:
 		r.log.Info("made a backup", "backup", IDOf(h), "bytes", in.Bytes, "epoch", h.Epoch)
 	}
 	return err

@@ -35,7 +35,10 @@ func Held(chain uint64, b *wire.Backups) *tampv1.HeldBackups {
 // Describe returns what the API says of an entry of the register.
 func Describe(h *wire.BackupHold) *tampv1.Backup {
 	record, _ := (&wire.BackupHold{Parts: h.GetParts(), OldLayout: h.GetOldLayout()}).MarshalVT() // It came out of an entry.
-	return &tampv1.Backup{Id: IDOf(h).String(), Complete: h.GetState() == wire.BackupState_BACKUP_STATE_COMPLETE, Epoch: h.GetEpoch(), Uses: h.GetUses(), Record: record}
+	return &tampv1.Backup{
+		Id: IDOf(h).String(), Complete: h.GetState() == wire.BackupState_BACKUP_STATE_COMPLETE, LacksFiles: catalog.LacksFiles(h),
+		Epoch: h.GetEpoch(), Uses: h.GetUses(), Record: record,
+	}
 }
 
 // NewRequest returns a number for a new request.
@@ -76,6 +79,17 @@ func Delete(id ID, req *tampv1.DeleteBackupRequest) *wire.BackupStep {
 	return step
 }
 
+// Lack returns the step by which a shard with these tags tells the register which backups lack files.
+func Lack(shard uint32, tags []*wire.BackupHold) *wire.BackupStep {
+	step := &wire.BackupStep{Kind: wire.BackupStep_KIND_LACK, Shard: shard}
+	for _, h := range tags {
+		if h.Id != 0 && h.At.GetLacksFiles() {
+			step.Holds = append(step.Holds, &wire.BackupHold{Id: h.Id, Request: h.Request, State: h.State})
+		}
+	}
+	return step
+}
+
 func commandOf(step *wire.BackupStep) *wire.Command {
 	return &wire.Command{Op: &wire.Command_Backup{Backup: step}}
 }
@@ -102,15 +116,14 @@ func Lend(ctx context.Context, env chores.Env, to chores.Logger, id ID, uses *ta
 	if err != nil || hold.GetOldLayout() || len(catalog.ExportsOf(uses))+len(uses.GetClones()) == 0 {
 		return hold, err
 	}
-	// With no last id, this view of the register ends no other hold.
-	ask := catalog.FollowStep(&wire.Backups{Holds: []*wire.BackupHold{hold}})
 	return hold, eachShard(env, uint32(len(hold.GetParts())), func(shard uint32) error {
 		if hold.GetParts()[shard].GetLink() == "" {
 			return ErrNotHeld
 		} else if shard == catalog.BackupShard {
 			return nil
 		}
-		outcome, err := logAndSettle(ctx, to, shard, ask)
+		// With no last id, this view of the register ends no other hold.
+		outcome, err := logAndSettle(ctx, to, shard, catalog.FollowStepOf(&wire.Backups{Holds: []*wire.BackupHold{hold}}, shard))
 		if err == nil && len(outcome.GetTags()) > 0 {
 			return ErrNotHeld
 		}

@@ -88,6 +88,9 @@ func (p *plan) decidedState(ctx context.Context, s *shardPlan, from source) (*ca
 		from.state.SetRewound(rewound)
 	}
 	from.state.HoldLent(p.decideLent(s.shard), len(p.summaries))
+	if s.shard == catalog.BackupShard {
+		from.state.Disown(p.unheld)
+	}
 	return p.stateFrom(ctx, s, from, parts)
 }
 

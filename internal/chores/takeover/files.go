@@ -23,31 +23,25 @@ const namedMissing = 10
 
 func firstFew[T any](all []T) []T { return all[:min(len(all), namedMissing)] }
 
-func neededBy(images iter.Seq[*catalog.Image]) iter.Seq2[string, uint64] {
-	return func(yield func(string, uint64) bool) {
-		for image := range images {
-			for path, bytes := range image.NeededFiles {
-				if !yield(path, bytes) {
-					return
-				}
-			}
-		}
-	}
-}
-
 // noteMissing counts a file, and names it if it is among the first few.
 func noteMissing(check *tampv1.StoreCheck, path string) {
 	at, _ := slices.BinarySearch(check.Missing, path)
 	check.MissingFiles, check.Missing = check.MissingFiles+1, firstFew(slices.Insert(check.Missing, at, path))
 }
 
-// checkFiles looks for every file that some tables and their backups need.
-func (p place) checkFiles(ctx context.Context, images iter.Seq[*catalog.Image]) (*tampv1.StoreCheck, error) {
-	check, _, err := p.rollCall(ctx, nil, images)
-	return check, err
+// checkFiles looks in the target for every file that a state's tables and their backups need.
+func (p *plan) checkFiles(ctx context.Context, s *shardPlan, state *catalog.Catalog) (*tampv1.StoreCheck, error) {
+	images := state.Images()
+	check, roll, err := p.target.rollCall(ctx, nil, images)
+	if err != nil {
+		return nil, err
+	}
+	l := lackOfTables(roll, images)
+	l.givenUp, l.leaving, l.compare = state.GivenUpFiles(), s.old, p.req.GetAllowMissing()
+	return check, p.noteLack(ctx, check, p.target, l)
 }
 
-// rollCall leaves out the files that a move has seen, if progress is set.
+// rollCall only counts the files in the check. It leaves out those that a move has seen, if progress is set.
 func (p place) rollCall(ctx context.Context, progress *Progress, images iter.Seq[*catalog.Image]) (*tampv1.StoreCheck, *fileset.Set, error) {
 	check := &tampv1.StoreCheck{}
 	var store collector.Lister = p.store
@@ -55,16 +49,13 @@ func (p place) rollCall(ctx context.Context, progress *Progress, images iter.Seq
 		store = watchedLister{store, progress}
 	}
 	files, err := collector.RollCall(ctx, p.Env, store, func(yield func(string, uint64) bool) {
-		neededBy(images)(func(path string, bytes uint64) bool {
+		filesOf(images, (*catalog.Image).NeededFiles)(func(path string, bytes uint64) bool {
 			check.Files++
 			return progress.hasSeen(path, bytes) || yield(path, bytes)
 		})
 	})
 	if err != nil {
 		return nil, nil, p.cannotRead(err)
-	}
-	for path := range files.Unticked(neededBy(images)) {
-		noteMissing(check, path)
 	}
 	return check, files, nil
 }
@@ -75,10 +66,8 @@ func (p place) lack(check *tampv1.StoreCheck) string {
 
 // CheckShard looks in a store for the files that a shard needs, as one of its replicas has it.
 func (o Operator) CheckShard(ctx context.Context, shard chores.Shard, req *tampv1.CheckStoreRequest) (*tampv1.StoreCheck, error) {
-	var images iter.Seq[*catalog.Image]
-	var h here
-	take := func(c *catalog.Catalog) { h.take(c); images = c.Images() }
-	if err := shard.Read(ctx, take); err != nil {
+	var h holding
+	if err := shard.Read(ctx, h.take); err != nil {
 		return nil, err
 	}
 	at, err := o.open(req.GetStore(), h.record.GetSettings().GetRoot(), o.chainID(&h.view))
@@ -89,8 +78,8 @@ func (o Operator) CheckShard(ctx context.Context, shard chores.Shard, req *tampv
 		return o.checkUploadsLostTo(ctx, shard, req.GetAdopting(), at)
 	}
 	versions := map[uint64]uint64{}
-	check, files, err := at.rollCall(ctx, o.Progress, func(yield func(*catalog.Image) bool) {
-		images(func(image *catalog.Image) bool {
+	check, roll, err := at.rollCall(ctx, o.Progress, func(yield func(*catalog.Image) bool) {
+		h.images(func(image *catalog.Image) bool {
 			id, version := uint64(image.ID()), image.Info().GetVersion()
 			versions[id] = version
 			checked, was := req.GetChecked()[id]
@@ -104,38 +93,47 @@ func (o Operator) CheckShard(ctx context.Context, shard chores.Shard, req *tampv
 	if err != nil {
 		return nil, at.cannotRead(err)
 	}
-	if check.MissingFiles > 0 || len(absent) > 0 {
+	if !roll.AllTicked() || len(absent) > 0 {
 		// The store may be the one in use, from which garbage and old backups go.
-		if err := shard.Read(ctx, take); err != nil {
+		if err := shard.Read(ctx, h.take); err != nil {
 			return nil, err
 		}
-		check.MissingFiles, check.Missing = 0, nil
-		for path := range files.Unticked(neededBy(images)) {
-			noteMissing(check, path)
-		}
 	}
-	if !h.store().SameObjects(at.location) && len(req.GetChecked()) == 0 {
-		missing, err := o.missingOfSalvage(ctx, h.lost, h.store(), at)
+	l := lackOfTables(roll, h.images)
+	if l.givenUp, l.compare = h.givenUp, req.GetCompare(); !h.store().SameObjects(at.location) {
+		l.leaving = h.store()
+	}
+	if l.leaving != nil && len(req.GetChecked()) == 0 {
+		others, err := o.missingOfSalvage(ctx, h.lost, h.store(), at)
 		if err == nil {
-			err = o.addMissingOfFoundBackups(ctx, &h, at, missing)
+			err = o.addMissingOfFoundBackups(ctx, &h.here, at, others)
 		}
 		if err != nil {
 			return nil, at.cannotRead(err)
 		}
-		for path := range files.Unticked(neededBy(images)) {
-			delete(missing, path)
+		for path := range joined(l.live, l.kept) {
+			delete(others, path)
 		}
-		for path := range missing {
-			noteMissing(check, path)
-		}
+		l.live = joined(l.live, inOrder(others))
+	}
+	if err := o.noteLack(ctx, check, at, l); err != nil {
+		return nil, err
 	}
 	check.Checked = versions
-	for _, tag := range o.withoutLost(ctx, &h, at, absent) {
-		if slices.ContainsFunc(h.tags.GetHolds(), func(now *wire.BackupHold) bool { return now.Number == tag.Number && isKept(now) }) {
-			check.MissingBackups = append(check.MissingBackups, nameOfTag(tag))
+	o.noteAbsentBackups(ctx, check, &h.here, at, absent)
+	return check, nil
+}
+
+func (o Operator) noteAbsentBackups(ctx context.Context, check *tampv1.StoreCheck, h *here, at place, absent []*wire.BackupHold) {
+	absent, copyable := o.withoutLost(ctx, h, at, absent)
+	for _, tag := range absent {
+		if !slices.ContainsFunc(h.tags.GetHolds(), func(now *wire.BackupHold) bool { return now.Number == tag.Number && isKept(now) }) {
+			continue
+		}
+		if check.MissingBackups = append(check.MissingBackups, nameOfTag(tag)); copyable {
+			noteCopyable(check, "the backup "+nameOfTag(tag))
 		}
 	}
-	return check, nil
 }
 
 func nameOfTag(h *wire.BackupHold) string {
@@ -213,37 +211,42 @@ func (p place) absentBackups(ctx context.Context, shard uint32, holds []*wire.Ba
 	return absent, err
 }
 
-// withoutLost leaves out the backups that the shard's present store lacks too, if that is another and answers.
-func (o Operator) withoutLost(ctx context.Context, h *here, target place, absent []*wire.BackupHold) []*wire.BackupHold {
+// withoutLost leaves out the backups that the shard's present store lacks too, if that is another and answers. It reports whether that store is known to have the rest.
+func (o Operator) withoutLost(ctx context.Context, h *here, target place, absent []*wire.BackupHold) (_ []*wire.BackupHold, copyable bool) {
 	if len(absent) == 0 || h.store().SameObjects(target.location) {
-		return absent
+		return absent, false
 	}
 	present, err := o.open(h.store(), target.Root, target.ID)
 	if err != nil {
-		return absent
+		return absent, false
 	}
 	brief, cancel := context.WithTimeout(ctx, oldStorePatience)
 	defer cancel()
 	// An empty store says nothing of single backups.
 	if head, err := present.OfShard(h.shard).Head(brief); err != nil || head.Link.Name == "" {
-		return absent
+		return absent, false
 	}
-	lost, _ := present.absentBackups(brief, h.shard, absent)
-	return slices.DeleteFunc(absent, func(tag *wire.BackupHold) bool { return slices.Contains(lost, tag) })
+	lost, err := present.absentBackups(brief, h.shard, absent)
+	return slices.DeleteFunc(absent, func(tag *wire.BackupHold) bool { return slices.Contains(lost, tag) }), err == nil
 }
+
+const adviceOnLack = `%s. It may be empty, rolled back, partly copied or the wrong one. Bring back what it lacks, or to give that up run "tamp takeover --allow-missing"`
 
 // FilesAreThere is the shipper's check before a link that does not follow the last one settled in its store.
 func (o Operator) FilesAreThere(ctx context.Context, shard chores.Shard) error {
 	var h here
-	if err := shard.Read(ctx, h.take); err != nil || h.recovery.GetMissingAllowed() {
+	if err := shard.Read(ctx, h.take); err != nil {
 		return err
 	}
-	at, err := o.open(h.store(), h.record.GetSettings().GetRoot(), o.chainID(&h.view))
+	if allowed := h.recovery.GetMissingAllowed(); allowed || h.recovery.GetRestoring() && o.goesBack() {
+		return o.giveUpMissing(ctx, shard, allowed)
+	}
+	at, err := o.storeOf(&h)
 	if err != nil {
 		return err
 	}
 	check, err := o.CheckShard(ctx, shard, &tampv1.CheckStoreRequest{Store: h.store()})
-	advice := `%s. It may be empty, rolled back, partly copied or the wrong one. Bring back what it lacks, or to give that up run "tamp takeover --allow-missing"`
+	advice := adviceOnLack
 	if h.chain.GetStage() == chainstate.Sealed {
 		advice = `%s, so it cannot be sealed. Bring back what it lacks, or repeat the move with --old-store-gone`
 	}

@@ -23,12 +23,13 @@ const noteEvery, lookForNotesEvery = 10 * time.Second, time.Minute
 // here is a shard as its own leader sees it.
 type here struct {
 	view
-	tags *wire.Backups
-	lost iter.Seq2[string, uint64]
+	tags    *wire.Backups
+	lost    iter.Seq2[string, uint64]
+	givenUp *wire.GivenUpFiles
 }
 
 func (h *here) take(c *catalog.Catalog) {
-	*h = here{viewOf(c), c.Backups(), c.LostUploads()}
+	*h = here{viewOf(c), c.Backups(), c.LostUploads(), c.GivenUpFiles()}
 }
 
 // NoteLeftStore returns the chore that gives such a store its note. If that comes too late, status says so for as long as the

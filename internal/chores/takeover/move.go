@@ -65,6 +65,10 @@ func (o Operator) Move(ctx context.Context, req *tampv1.ConfigureRequest) (*tamp
 			return nil, err
 		}
 		change.StoreMove = &tampv1.StoreMove{Revision: change.Revision + 1, OldStoreGone: req.GetOldStoreGone(), AllowMissing: req.GetAllowMissing()}
+		// A member of an earlier release would refuse these fields.
+		if newestRecord(views).GetLevel() >= wire.Level5 {
+			m.nameGivenUp(change.StoreMove)
+		}
 	case sealing && req.GetOldStoreGone():
 		change.StoreMove = &tampv1.StoreMove{Revision: change.Revision + 1, OldStoreGone: true, AllowMissing: seen.GetStoreMove().GetAllowMissing()}
 	}
@@ -81,7 +85,37 @@ func (o Operator) Move(ctx context.Context, req *tampv1.ConfigureRequest) (*tamp
 	if err = o.finishMove(ctx); err == nil && m != nil && !req.GetOldStoreGone() {
 		m.copyLastLinks(ctx)
 	}
-	return record.GetSettings(), err
+	if err == nil && req.GetAllowMissing() {
+		o.tellRegisterOfLacks(ctx, views)
+	}
+	settings := proto.CloneOf(record.GetSettings())
+	if m != nil && newestRecord(views).GetLevel() < wire.Level5 && settings.GetStoreMove() != nil {
+		m.nameGivenUp(settings.StoreMove)
+	}
+	return settings, err
+}
+
+// nameGivenUp says what the last look at the new store found missing.
+func (m *move) nameGivenUp(to *tampv1.StoreMove) {
+	var backups []string
+	for shard := range int(m.Genesis.GetShards()) {
+		check := m.Progress.lackOf(shard)
+		to.GivenUpFiles, to.FirstGivenUpFiles = to.GivenUpFiles+check.GetMissingFiles(), firstFew(append(to.FirstGivenUpFiles, check.GetMissing()...))
+		backups = append(backups, check.GetMissingBackups()...)
+	}
+	slices.Sort(backups)
+	backups = slices.Compact(backups)
+	to.GivenUpBackups, to.FirstGivenUpBackups = uint64(len(backups)), firstFew(backups)
+}
+
+// oldStoreIsSilent reports whether the first look has found the old store gone. Nothing that a second look found could then be saved.
+func (m *move) oldStoreIsSilent() bool {
+	for shard := range int(m.Genesis.GetShards()) {
+		if m.Progress.lackOf(shard).GetPresentStoreSilent() {
+			return true
+		}
+	}
+	return false
 }
 
 // The copying of the last links takes at most this long.
@@ -164,7 +198,7 @@ func (m *move) vet(ctx context.Context, views []*view, to *tampv1.Store) (fence 
 	if err != nil {
 		return 0, err
 	}
-	if !m.req.GetAllowMissing() {
+	if !m.req.GetAllowMissing() || !m.oldStoreIsSilent() {
 		fence, err = m.lookBehindFence(ctx)
 	}
 	if err == nil {
@@ -323,9 +357,6 @@ func (p place) links(ctx context.Context, shard uint32) (links []chain.Name, err
 }
 
 func (m *move) firstLook(ctx context.Context) error {
-	if m.req.GetAllowMissing() {
-		return nil
-	}
 	return chores.Each(m.Env, int(m.Genesis.GetShards()), parallelChecks, func(i int) error {
 		return m.Progress.once("files", i, func() error { return m.vetFiles(ctx, i) })
 	})
@@ -340,18 +371,24 @@ func (m *move) lastLook(ctx context.Context) error {
 	return chores.Each(m.Env, int(m.Genesis.GetShards())-1, parallelChecks, func(i int) error { return m.vetFiles(ctx, i+1) })
 }
 
-// vetFiles refuses a store that lacks a shard's file or backup.
+// vetFiles refuses a store that lacks a shard's file or backup, unless the request gives that up and the present store cannot supply it.
 func (m *move) vetFiles(ctx context.Context, shard int) error {
-	const advice = "%s. Check the address, or finish copying the bucket. To give up what it lacks, add --allow-missing"
-	check, err := m.CheckStore(ctx, &tampv1.CheckStoreRequest{Shard: uint32(shard), Store: m.to.location, Checked: m.Progress.versionsOf(shard)})
+	const advice = "%s. Check the address, or finish copying the bucket. To give up what neither store has, add --allow-missing"
+	allowed := m.req.GetAllowMissing()
+	check, err := m.CheckStore(ctx, &tampv1.CheckStoreRequest{Shard: uint32(shard), Store: m.to.location, Checked: m.Progress.versionsOf(shard), Compare: allowed})
 	switch {
 	case err != nil:
 		return err
+	case allowed && check.GetCopyable() > 0:
+		return Refusal(m.to.describeCopyable(m.from.location, check))
+	case allowed && check.GetPresentStoreSilent() && check.GetMissingFiles() > 0 && !m.req.GetOldStoreGone():
+		return refusef("%s, and the present store does not say whether it has them. If it is gone for good, add --old-store-gone", m.to.lack(check))
+	case allowed:
 	case check.GetMissingFiles() > 0:
 		return refusef(advice, m.to.lack(check))
 	case len(check.GetMissingBackups()) > 0:
 		return refusef(advice, fmt.Sprintf("%s lacks the backup %s", m.to.location.GetEndpoint(), check.GetMissingBackups()[0]))
 	}
-	m.Progress.checked.Store(shard, check.GetChecked())
+	m.Progress.noteCheck(shard, check)
 	return nil
 }

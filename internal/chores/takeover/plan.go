@@ -44,6 +44,8 @@ type plan struct {
 	summaries []*summary
 	// The revision of the last move that the target has heard of.
 	announced uint64
+	// The complete backups that the takeover disowns.
+	unheld []*wire.BackupHold
 }
 
 type shardPlan struct {

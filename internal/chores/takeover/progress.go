@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/quarrystone/tamp/internal/chores/collector"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 )
 
@@ -18,7 +19,7 @@ const maxSightings = 2 << 20
 type Progress struct {
 	// passed has a key for each check that need not be made again.
 	passed sync.Map
-	// checked has, by shard, the versions of the tables whose files the new store has.
+	// checked has each shard's last check of the new store that did not refuse the move.
 	checked sync.Map
 
 	mu   sync.Mutex
@@ -38,10 +39,21 @@ func (p *Progress) once(name string, shard int, check func() error) error {
 	return err
 }
 
-func (p *Progress) versionsOf(shard int) map[uint64]uint64 {
+func (p *Progress) noteCheck(shard int, check *tampv1.StoreCheck) { p.checked.Store(shard, check) }
+
+// lackOf returns a shard's last check, or nil.
+func (p *Progress) lackOf(shard int) *tampv1.StoreCheck {
 	kept, _ := p.checked.Load(shard)
-	versions, _ := kept.(map[uint64]uint64)
-	return versions
+	check, _ := kept.(*tampv1.StoreCheck)
+	return check
+}
+
+// versionsOf returns those of the tables that need no second look. If any file was missing, all do, so that the next count is whole.
+func (p *Progress) versionsOf(shard int) map[uint64]uint64 {
+	if check := p.lackOf(shard); check.GetMissingFiles() == 0 {
+		return check.GetChecked()
+	}
+	return nil
 }
 
 func sighting(path string, bytes uint64) uint64 { return xxhash.Sum64String(path) + bytes }

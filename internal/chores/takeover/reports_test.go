@@ -1,28 +1,18 @@
 package takeover_test
 
 import (
-	"context"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/quarrystone/tamp/internal/chores"
-	"github.com/quarrystone/tamp/internal/chores/salvage"
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-type copyingStore struct{ *onebox.Store }
-
-func (s copyingStore) Copy(_ context.Context, from, to string, _ int64) error {
-	s.Edit(func(d onebox.Disk) { d[to] = d[from] })
-	return nil
-}
-
 func (e *estate) salvageWith(req *tampv1.SalvageRequest) *tampv1.SalvageReport {
 	e.T.Helper()
-	open := func(*tampv1.Store) (salvage.Store, error) { return copyingStore{e.old}, nil }
-	report, err := salvage.Salvager{Env: chores.Machine{}, Shards: estateShards, Cluster: e, Open: open}.Salvage(e.T.Context(), req)
+	report, err := e.salvager().Salvage(e.T.Context(), req)
 	must(e.T, err)
 	return report
 }
@@ -50,6 +40,57 @@ func TestTheReportOfASalvageOutlastsItsAnswer(t *testing.T) {
 		}
 		if other := e.salvageWith(&tampv1.SalvageRequest{Request: 8}); len(other.Tables)+len(other.Changes) > 0 {
 			e.T.Errorf("another request reports %v", other)
+		}
+	})
+}
+
+func TestTheReportOfATakeoverOutlastsItsAnswer(t *testing.T) {
+	t.Parallel()
+	inEstate(t, func(e *estate) {
+		lost := e.tableIn(1).Ingest(1)[0]
+		e.write()
+		e.old.Edit(func(d onebox.Disk) { delete(d, lost) })
+		e.loseDisks(onebox.Endpoint, e.latest())
+		must(e.T, e.takeOver(&tampv1.TakeoverRequest{AllowMissing: true}))
+		lost = e.tableIn(1).Ingest(1)[0]
+		e.old.Edit(func(d onebox.Disk) { delete(d, lost) })
+
+		takeOver := func(req *tampv1.TakeoverRequest) *tampv1.TakeoverReport {
+			report, err := e.Operator().Takeover(e.T.Context(), req)
+			must(e.T, err)
+			return report
+		}
+		req := &tampv1.TakeoverRequest{AcceptDataLoss: true, AllowMissing: true, Request: 7}
+		first := takeOver(req)
+		if len(first.Shards) != 1 || first.Shards[0].GetFiles().GetMissing()[0] != lost {
+			e.T.Fatalf("the first try reports %v, and should name %s", first, lost)
+		}
+		if again := takeOver(req); !proto.Equal(again, first) {
+			e.T.Errorf("a retry reports %v, want %v", again, first)
+		}
+		if last := takeOver(&tampv1.TakeoverRequest{Last: true}); len(last.Shards) != estateShards || !proto.Equal(last.Shards[1], first.Shards[0]) {
+			e.T.Errorf("the last reports are %v", last)
+		}
+		if other := takeOver(&tampv1.TakeoverRequest{AcceptDataLoss: true, Request: 8}); len(other.Shards) > 0 {
+			e.T.Errorf("another request reports %v", other)
+		}
+	})
+}
+
+func TestStatusCountsTheChangesThatATakeoverLeftOut(t *testing.T) {
+	t.Parallel()
+	inEstate(t, func(e *estate) {
+		e.old.Before(e.noLinksOf(0, 1, 2))
+		e.tableIn(1).Drop()
+		e.loseToARestore()
+		must(e.T, e.takeOver(&tampv1.TakeoverRequest{}))
+		if lost := e.Status(1).GetLostChanges(); lost != 1 {
+			e.T.Errorf("status counts %d lost changes, want the drop", lost)
+		}
+		e.tableIn(1).PauseDeleting(false)
+		e.tableIn(1).Drop()
+		if time.Sleep(time.Second); e.Status(1).GetLostChanges() != 0 {
+			e.T.Error("status still counts a change that was repeated")
 		}
 	})
 }

@@ -3,6 +3,7 @@ package takeover
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -118,6 +119,9 @@ func (o Operator) CheckRestore(ctx context.Context, req *tampv1.CheckRestoreRequ
 			}
 		}
 	})
+	if errors.Is(err, errNewHead) {
+		return nil, Refusal("another cluster is still writing to the store: stop it, and repeat this")
+	}
 	for _, s := range p.shards {
 		found.Shards = append(found.Shards, s.report)
 	}
@@ -244,6 +248,7 @@ func (p *plan) goBack(ctx context.Context, s *shardPlan, from place, head *catal
 		return past, nil
 	}
 	if err == nil {
+		s.report.HandedOver = past.LeaveOutHandedOver(head)
 		err = p.unreserve(ctx, from, head, head.ReservedSince(past))
 	}
 	if err == nil {

@@ -20,6 +20,17 @@ type source struct {
 	gap string
 	// As in wire.Takeover.
 	passedOver string
+	// The highest whole link that the store has listed.
+	listed chain.Name
+}
+
+// refuseNewHead fails with errNewHead if the store has gained a link of the shard since the source was read.
+func (s source) refuseNewHead(ctx context.Context, shard uint32) error {
+	now, err := s.OfShard(shard).Head(ctx)
+	if err == nil && now.Link.Name > s.listed {
+		return errNewHead
+	}
+	return cannotReadIf(s.place, err)
 }
 
 // sourceOf reads a shard's last state, in the store in which it goes on or in the one that it is leaving.
@@ -43,6 +54,11 @@ func (p *plan) sourceOf(ctx context.Context, s *shardPlan) (source, error) {
 			s.old.GetEndpoint(), s.shard, p.target.location.GetEndpoint(), unread)
 	}
 	if copied := from.head.Link.Name; old.state != nil && (copied == "" || old.state.Chain().Owns(string(copied))) {
+		// The old store was read later than the target. In between, its cluster may have moved to the target, sealed that and
+		// moved back. The old store's state then has that seal in its past, and nothing would stop the shard from writing over it.
+		if err := from.refuseNewHead(ctx, s.shard); err != nil {
+			return from, err
+		}
 		old.passedOver = from.passedOver
 		from = old
 	}
@@ -61,7 +77,7 @@ func (v *view) read(ctx context.Context, at place, listed *chain.Head) (from sou
 			return source{}, err
 		}
 	}
-	if from.head.Link.Name < listed.Link.Name {
+	if from.listed = max(listed.Link.Name, from.head.Link.Name); from.head.Link.Name < listed.Link.Name {
 		from.passedOver = string(listed.Link.Name)
 		from.gap = fmt.Sprintf("%s no longer gives %s%s", at.location.GetEndpoint(), folder.Prefix(), listed.Link.Name)
 	}

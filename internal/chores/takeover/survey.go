@@ -24,6 +24,8 @@ type summary struct {
 	// They are those of its source.
 	head chain.Link
 	gap  string
+	// Its source, without the state.
+	origin source
 	// The state is a store's, and not the shard's own.
 	loaded bool
 }
@@ -52,7 +54,7 @@ func (p *plan) survey(ctx context.Context, visit func(*catalog.Catalog)) (err er
 }
 
 func summaryOf(v *view, from source) *summary {
-	found := &summary{view: *v, head: from.head.Link, gap: from.gap}
+	found := &summary{view: *v, head: from.head.Link, gap: from.gap, origin: source{place: from.place, listed: from.listed}}
 	if c := from.state; c != nil {
 		found.view, found.tags, found.loaded = viewOf(c), c.Backups(), true
 	}
@@ -83,9 +85,9 @@ func (p *plan) surveyShard(ctx context.Context, s *shardPlan, visit func(*catalo
 	case s.recovery.GetRestoring() && p.Cluster != nil && p.req.GetAcceptDataLoss() && p.req.GetMovedTo() == "":
 		return nil // Its files were looked for before init, and its leader looks again.
 	case state == nil:
-		s.report.Files, err = p.CheckStore(ctx, &tampv1.CheckStoreRequest{Shard: s.shard, Store: p.target.location})
+		s.report.Files, err = p.CheckStore(ctx, &tampv1.CheckStoreRequest{Shard: s.shard, Store: p.target.location, Compare: p.req.GetAllowMissing()})
 	default:
-		if s.report.Files, err = p.target.checkFiles(ctx, state.Images()); err == nil {
+		if s.report.Files, err = p.checkFiles(ctx, s, state); err == nil {
 			err = p.addMissingOfSalvage(ctx, s, state)
 		}
 	}
@@ -147,7 +149,11 @@ func (p *plan) refuseLosses() error {
 		case gap != "" && !p.req.GetGiveUpCommits():
 			return refusef("%s, so shard %d would go back to %s. Put it back, or to give up what followed add --give-up-commits, and then repeat the exports and revocations since",
 				gap, s.shard, showMs(s.report.HeadUnixMs))
+		case p.req.GetAllowMissing() && files.GetCopyable() > 0:
+			return Refusal(p.target.describeCopyable(cmp.Or(s.old, s.store()), files))
 		case p.req.GetAllowMissing():
+		case s.recovery.GetRestoring() && p.point.isPast() && files.GetMissingFiles() == files.GetMissingOfBackups():
+			// The state that it goes back to has all its files. The backups that lack some are listed so.
 		case files.GetMissingFiles() > 0:
 			return refusef("%s. Put them back, or to give them up add --allow-missing", p.target.lack(files))
 		case s.rolledBack:

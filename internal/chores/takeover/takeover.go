@@ -37,6 +37,9 @@ func (o Operator) Takeover(ctx context.Context, req *tampv1.TakeoverRequest) (*t
 		if err != nil {
 			return nil, err
 		}
+		if req.GetLast() {
+			return lastReport(req, views), nil
+		}
 		p, err := o.plan(ctx, req, views)
 		if err != nil {
 			return nil, err
@@ -47,8 +50,12 @@ func (o Operator) Takeover(ctx context.Context, req *tampv1.TakeoverRequest) (*t
 		} else if err != nil || !req.GetAcceptDataLoss() {
 			return report, err
 		}
+		addKeptReports(report, req, views)
 		var lost bool
 		if report.Waiting, lost, err = o.await(ctx); err != nil || !lost {
+			if err == nil && report.Waiting == "" && (req.GetAllowMissing() || p.point.isPast()) {
+				o.tellRegisterOfLacks(ctx, views)
+			}
 			return report, err
 		}
 	}
@@ -106,6 +113,9 @@ func (p *plan) run(ctx context.Context, report *tampv1.TakeoverReport) error {
 			}
 		}
 		if err == nil {
+			err = p.disownUnheld(ctx)
+		}
+		if err == nil {
 			err = p.eachLoad(p.shards, func(s *shardPlan) error { return p.take(ctx, s) })
 		}
 		if err != nil {
@@ -150,7 +160,7 @@ func (p *plan) take(ctx context.Context, s *shardPlan) error {
 		return err
 	}
 	pieces := &pieceLogger{ctx: ctx, plan: p, shard: s, takeover: p.Env.Uint64() | 1}
-	take := &wire.Takeover{Chain: p.target.ID, Record: p.decidedRecord(), AllowMissing: p.req.GetAllowMissing(), PassedOver: from.passedOver}
+	take := &wire.Takeover{Chain: p.target.ID, Record: p.decidedRecord(), AllowMissing: p.req.GetAllowMissing(), PassedOver: from.passedOver, Report: p.reportToKeep(s)}
 	if state != nil {
 		if err := pieces.logState(state.Checkpoint()); err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"maps"
+	"slices"
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/collector"
@@ -37,10 +38,20 @@ func (o Operator) missingOfSalvage(ctx context.Context, uploads iter.Seq2[string
 
 func (o Operator) noteMissingOfSalvage(ctx context.Context, check *tampv1.StoreCheck, uploads iter.Seq2[string, uint64], leaving *tampv1.Store, at place) error {
 	missing, err := o.missingOfSalvage(ctx, uploads, leaving, at)
-	for path := range missing {
-		noteMissing(check, path)
+	if err != nil {
+		return at.cannotRead(err)
 	}
-	return cannotReadIf(at, err)
+	return o.noteLack(ctx, check, at, lack{live: inOrder(missing), kept: noFiles, leaving: leaving, compare: true})
+}
+
+func inOrder(files map[string]uint64) sizes {
+	return func(yield func(string, uint64) bool) {
+		for _, path := range slices.Sorted(maps.Keys(files)) {
+			if !yield(path, files[path]) {
+				return
+			}
+		}
+	}
 }
 
 // addMissingOfSalvage is for a shard that adopts a state. Either may come from another store than the target.
@@ -58,6 +69,7 @@ func (p *plan) addMissingOfSalvage(ctx context.Context, s *shardPlan, state *cat
 	}
 	own, err := p.CheckStore(ctx, &tampv1.CheckStoreRequest{Shard: s.shard, Store: p.target.location, Adopting: marks})
 	check.MissingFiles, check.Missing = check.MissingFiles+own.GetMissingFiles(), append(check.Missing, own.GetMissing()...)
+	check.Copyable, check.FirstCopyable = check.Copyable+own.GetCopyable(), firstFew(append(check.FirstCopyable, own.GetFirstCopyable()...))
 	return err
 }
 

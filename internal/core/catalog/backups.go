@@ -31,6 +31,12 @@ const (
 func init() {
 	register[*wire.Command_Backup]((*wire.Command).GetBackup, command[*wire.BackupStep]{
 		check: rules.CheckBackupStep, apply: (*Catalog).backupStep,
+		level: func(step *wire.BackupStep) uint32 {
+			if step.GetKind() == wire.BackupStep_KIND_LACK {
+				return wire.Level5
+			}
+			return 0
+		},
 		needs: func(c *Catalog, step *wire.BackupStep) {
 			if step.Kind == wire.BackupStep_KIND_RELEASE {
 				c.needsOfRelease()
@@ -56,6 +62,17 @@ func FollowStep(b *wire.Backups) *wire.BackupStep {
 	step := &wire.BackupStep{Kind: wire.BackupStep_KIND_FOLLOW, Id: b.GetLastId()}
 	for _, h := range Register(b) {
 		step.Holds = append(step.Holds, &wire.BackupHold{Cluster: h.Cluster, Id: h.Id, Request: h.Request, State: h.State, Epoch: h.Epoch, OldLayout: h.OldLayout})
+	}
+	return step
+}
+
+// FollowStepOf is FollowStep for one shard. It has that shard's parts too, so that the answer says which of them the shard does not hold.
+func FollowStepOf(b *wire.Backups, shard uint32) *wire.BackupStep {
+	step := FollowStep(b)
+	for i, h := range Register(b) {
+		if part := PartOf(h, shard); part != nil {
+			step.Holds[i].At = &wire.TagLink{Link: part.Link, Number: part.Number}
+		}
 	}
 	return step
 }
@@ -95,6 +112,8 @@ func (c *Catalog) takeBackupStep(step *wire.BackupStep) *wire.Outcome {
 		}
 	case wire.BackupStep_KIND_RELEASE:
 		c.releaseKept()
+	case wire.BackupStep_KIND_LACK:
+		c.markLacking(step)
 	case wire.BackupStep_KIND_EXPIRE:
 		for _, h := range PastTheCount(b, c.Settings(), step.Cluster) {
 			c.endBackup(h, wire.BackupState_BACKUP_STATE_EXPIRED)
@@ -118,7 +137,7 @@ func (c *Catalog) takeBackupStep(step *wire.BackupStep) *wire.Outcome {
 
 // refuseBackupStep keeps a shard from deciding what it could not settle, or would settle in a store that it is leaving.
 func (c *Catalog) refuseBackupStep(kind wire.BackupStep_Kind) *wire.Outcome {
-	promises := []wire.BackupStep_Kind{wire.BackupStep_KIND_BEGIN, wire.BackupStep_KIND_COMPLETE, wire.BackupStep_KIND_KEEP, wire.BackupStep_KIND_DELETE}
+	promises := []wire.BackupStep_Kind{wire.BackupStep_KIND_BEGIN, wire.BackupStep_KIND_COMPLETE, wire.BackupStep_KIND_KEEP, wire.BackupStep_KIND_DELETE, wire.BackupStep_KIND_LACK}
 	switch {
 	case !slices.Contains(promises, kind):
 	case !c.HasStore():
@@ -253,23 +272,23 @@ func (c *Catalog) followRegister(step *wire.BackupStep) *wire.Outcome {
 		}
 		b.LastId = max(b.LastId, step.Id)
 	}
-	return &wire.Outcome{Tags: answerRegister(b, step.Holds)}
+	return &wire.Outcome{Tags: c.answerRegister(step.Holds)}
 }
 
-// answerRegister returns a shard's tags of the backups that are running, and the complete backups of which it has none.
+// answerRegister returns a shard's tags of the backups that are running, and the complete backups whose part it does not hold.
 // It goes by the register's states, since a takeover in a bucket that two histories were copied into may give the shards different ones.
-func answerRegister(b *wire.Backups, register []*wire.BackupHold) (tags []*wire.BackupHold) {
+func (c *Catalog) answerRegister(register []*wire.BackupHold) (tags []*wire.BackupHold) {
 	tagged := map[[2]uint64]*wire.BackupHold{}
-	for _, h := range b.Holds {
+	for _, h := range c.backups.Holds {
 		tagged[[2]uint64{h.Id, h.Request}] = h
 	}
 	for _, h := range register {
 		switch own := tagged[[2]uint64{h.Id, h.Request}]; {
 		case h.State == wire.BackupState_BACKUP_STATE_RUNNING && own != nil:
-			own = WithoutCounters(own)
+			own = c.describeTag(own)
 			own.State = h.State
 			tags = append(tags, own)
-		case h.State == wire.BackupState_BACKUP_STATE_COMPLETE && !h.OldLayout && own == nil:
+		case h.State == wire.BackupState_BACKUP_STATE_COMPLETE && !h.OldLayout && !holdsPart(own, h.At):
 			tags = append(tags, h)
 		}
 	}

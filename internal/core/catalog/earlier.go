@@ -140,5 +140,6 @@ func (c *Catalog) HasEditionFrom(id TableID, timeMs int64) bool {
 
 func (c *Catalog) describeSalvage(s *tampv1.ShardStatus) {
 	s.UnsalvagedIngests, s.UnlistedIngests = c.unsalvaged(), salvage.get(c).GetUnlisted()
+	s.LostChanges = uint64(len(changes.get(c).GetLost()))
 	s.EarlierUploads, s.EarlierUploadBytes = earlier.get(c).GetUploads().GetObjects(), earlier.get(c).GetUploads().GetBytes()
 }

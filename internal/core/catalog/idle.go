@@ -174,7 +174,7 @@ func (c *Catalog) AwakeTables(yield func(*Table) bool) {
 
 // sleepers sums the tables that are asleep.
 type sleepers struct {
-	tables, mergingPaused, deletingPaused                   uint64
+	tables, mergingPaused, deletingPaused, droppedAndPaused uint64
 	backlog, bytes, overlaidRows, garbageBytes, backupBytes uint64
 }
 
@@ -186,6 +186,7 @@ func (s *sleepers) count(t *Table, n int64) {
 	s.tables += times
 	s.mergingPaused += times * flagBits(merging && !t.dropped)
 	s.deletingPaused += times * flagBits(deleting && !t.dropped)
+	s.droppedAndPaused += times * flagBits(t.DroppedAndPaused())
 	s.backlog += times * t.Backlog()
 	s.bytes += times * sizes.Bytes
 	s.overlaidRows += times * sizes.OverlaidRows
@@ -197,7 +198,7 @@ func (s *sleepers) count(t *Table, n int64) {
 func (c *Catalog) DescribeSleepers() *tampv1.ShardStatus {
 	s := &c.sleepers
 	return &tampv1.ShardStatus{
-		MergingPausedTables: s.mergingPaused, DeletingPausedTables: s.deletingPaused, RestingBacklogRuns: s.backlog,
+		MergingPausedTables: s.mergingPaused, DeletingPausedTables: s.deletingPaused, PausedDroppedTables: s.droppedAndPaused, RestingBacklogRuns: s.backlog,
 		Bytes: s.bytes, OverlaidRows: s.overlaidRows, GarbageBytes: s.garbageBytes, BackupBytes: s.backupBytes,
 	}
 }

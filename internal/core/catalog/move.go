@@ -7,7 +7,6 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/core/cluster"
-	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -93,27 +92,12 @@ func (c *Catalog) storeMayHaveMoved() bool {
 
 // NeededFiles yields the path and the size of each file that is live, or that a backup names.
 func (im *Image) NeededFiles(yield func(string, uint64) bool) {
-	yieldFiles := func(run *Run) bool {
-		for f := range run.EachFile() {
-			if !yield(im.path(f.Origin, f.Name), f.Bytes) {
-				return false
-			}
-		}
-		return true
-	}
-	for run := range im.Runs {
-		if !yieldFiles(run) {
+	for path, bytes := range im.LiveSizes {
+		if !yield(path, bytes) {
 			return
 		}
 	}
-	for k := range im.kept.all {
-		_, packed := k.parse()
-		for run := range runstore.Each(packed) {
-			if !yieldFiles(run) {
-				return
-			}
-		}
-	}
+	im.KeptSizes(yield)
 }
 
 // LostUploads yields the path and the size of each file that waits for a salvage. Any goroutine may use it.

@@ -20,7 +20,7 @@ import (
 // credentials, backups, exports, settings and the chain. What leaves a table takes the way of any dropped file.
 
 // Rewind sets the tables to those of an earlier state of the same shard. It fails if one of their files is condemned.
-// Neither catalog may be a replica's, and afterwards this one is fit only to be frozen, and the other for nothing.
+// Call LeaveOutHandedOver on the past first. Neither catalog may be a replica's, and afterwards this one is fit only to be frozen, and the other for nothing.
 func (c *Catalog) Rewind(past *Catalog) error {
 	c.entries++
 	past.finishDrops()
@@ -53,6 +53,25 @@ func (c *Catalog) Rewind(past *Catalog) error {
 		}
 	}
 	return nil
+}
+
+// LeaveOutHandedOver is for the past state of a rewind. It drops the tables that the present state has exported and then dropped,
+// and returns their names. Their importer may delete their files at any time, so they could not be read for long.
+func (c *Catalog) LeaveOutHandedOver(present *Catalog) (names []string) {
+	c.entries++
+	for t := range present.TablesAfter(0) {
+		if !t.DroppedAfterExport() {
+			continue
+		}
+		if old := c.table(t.table); old != nil && !old.dropped {
+			names = append(names, old.spec.GetName())
+			c.touch(old)
+			old.deletingPaused = false
+			c.dropTable(&tampv1.DropTableRequest{Table: old.spec.GetName(), Id: uint64(old.table)})
+			c.ShedAtOnce(loadingBytes)
+		}
+	}
+	return names
 }
 
 func (c *Catalog) finishDrops() {
@@ -114,9 +133,6 @@ func (c *Catalog) revive(old *Table, forgotImports bool) {
 	})
 	t.deletingPaused, t.exported, t.borrowed = now.deletingPaused, now.exported, now.borrowed || old.borrowed
 	t.wasHandedOver = now.wasHandedOver || old.wasHandedOver
-	if now.DroppedAfterExport() { // Its importer may still delete these files.
-		t.deletingPaused, t.exported = true, true
-	}
 	// Readers may have cached something by either.
 	t.version, t.revision = max(now.version, old.version)+1, max(now.revision, old.revision)+1
 	c.reviveKeepers(t, now.deletions.GetEnded(), len(successors) > 0)

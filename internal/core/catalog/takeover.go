@@ -18,6 +18,12 @@ var recovery = registerRecord[wire.Recovery]("recovery", nil)
 func init() {
 	register[*wire.Command_Recovery]((*wire.Command).GetRecovery, command[*wire.RecoveryStep]{
 		check: unchecked[*wire.RecoveryStep], apply: (*Catalog).recoveryStep, needs: (*Catalog).needsOfRecovery,
+		level: func(step *wire.RecoveryStep) uint32 {
+			if step.GetAskTags() || step.GetGivenUp() != nil || step.GetTake().GetReport() != nil {
+				return wire.Level5
+			}
+			return 0
+		},
 	})
 }
 
@@ -61,6 +67,10 @@ func (c *Catalog) recoveryStep(step *wire.RecoveryStep) *wire.Outcome {
 	switch {
 	case step.GetNoted() != "":
 		c.noteLeft(step.GetNoted())
+	case step.GetAskTags():
+		return &wire.Outcome{Tags: c.Tags()}
+	case step.GetGivenUp() != nil:
+		refusal = c.setGivenUpFiles(step)
 	case step.GetPiece() == nil && step.GetTake() == nil:
 	case slices.Contains(c.incarnations, uint32(step.GetTakeover())): // It has ended.
 	case step.GetTenure() != c.chain.GetTenure() || c.chain.GetStage() != chainstate.AwaitingTakeover:
@@ -111,7 +121,7 @@ func (c *Catalog) takeOver(id uint64, req *wire.Takeover) *wire.Outcome {
 	migrating := c.Inheritance() != nil // An earlier release's records in the store have yet to be read.
 	recovery.set(c, &wire.Recovery{
 		Restoring: restoring && !migrating, MissingAllowed: req.GetAllowMissing(), TakenEpoch: c.chain.GetEpoch().GetNumber(), ForkedAt: forkedAt,
-		Left: cmp.Or(req.GetLeft(), c.Recovery().GetLeft()), Rewound: c.Recovery().GetRewound(),
+		Left: cmp.Or(req.GetLeft(), c.Recovery().GetLeft()), Rewound: c.Recovery().GetRewound(), LastTakeover: c.keptTakeover(req),
 	})
 	if migrating {
 		c.enterPhase(chainstate.Migrating)
@@ -147,9 +157,10 @@ func (c *Catalog) inherit(local *Catalog) {
 
 // recovered follows each link that is settled.
 func (c *Catalog) recovered() {
+	c.forgetOldReports()
 	if r := c.Recovery(); r.GetRestoring() || r.GetMissingAllowed() || r.GetTakeover() != 0 {
 		c.dropPieces()
-		recovery.set(c, &wire.Recovery{Left: r.GetLeft(), TakenEpoch: r.GetTakenEpoch(), ForkedAt: r.GetForkedAt(), Rewound: r.GetRewound()})
+		recovery.set(c, &wire.Recovery{Left: r.GetLeft(), TakenEpoch: r.GetTakenEpoch(), ForkedAt: r.GetForkedAt(), Rewound: r.GetRewound(), LastTakeover: r.GetLastTakeover()})
 	}
 	if c.chain.GetStage() == chainstate.Sealed {
 		c.arrive()

@@ -36,6 +36,9 @@ func (s *Shard) takeCensus(now time.Duration) {
 	for t := range s.catalog.AwakeTables {
 		c.validUntil += censusLifePerTable
 		t.AddSizes(c.sizes)
+		if t.DroppedAndPaused() {
+			c.sizes.PausedDroppedTables++
+		}
 		if t.Dropped() {
 			continue
 		}
@@ -84,6 +87,7 @@ func (c *census) backlogs(shard uint32, pools []string) (backlogs []*tampv1.Back
 
 func (c *census) describe(status *tampv1.ShardStatus) {
 	status.Counted = c.sizes != nil
+	status.PausedDroppedTables = c.sizes.GetPausedDroppedTables()
 	status.MergingPausedTables, status.DeletingPausedTables, status.RestingBacklogRuns = c.mergingPaused, c.deletingPaused, c.restingRuns
 	status.Bytes, status.OverlaidRows = c.sizes.GetBytes(), c.sizes.GetOverlaidRows()
 	status.GarbageBytes, status.BackupBytes = c.sizes.GetGarbageBytes(), c.sizes.GetBackupBytes()

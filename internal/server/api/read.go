@@ -83,6 +83,16 @@ func (s *Service) listTables(ctx context.Context, req *tampv1.ListTablesRequest,
 	}.ofAllShards(ctx, s)
 }
 
+func isListed(req *tampv1.ListTablesRequest, t *catalog.Table) bool {
+	switch {
+	case !strings.HasPrefix(t.Spec().Name, req.Prefix):
+		return false
+	case req.DroppedAndPaused:
+		return t.DroppedAndPaused()
+	}
+	return !t.Dropped() || req.DroppedAfterExport && t.DroppedAfterExport()
+}
+
 func (s *Service) sendTables(ctx context.Context, shard uint32, req *tampv1.ListTablesRequest, send func(*tampv1.ListTablesResponse) error) error {
 	var after uint64
 	// Each visit is a read of its own. The seat may leave and come back between two, and its new replica starts empty.
@@ -98,8 +108,10 @@ func (s *Service) sendTables(ctx context.Context, shard uint32, req *tampv1.List
 					break
 				}
 				seen, after = seen+1, uint64(t.ID())
-				if (!t.Dropped() || req.DroppedAfterExport && t.DroppedAfterExport()) && strings.HasPrefix(t.Spec().Name, req.Prefix) {
-					part.Tables = append(part.Tables, described.Add(t, t.Info()))
+				if isListed(req, t) {
+					info := t.Info()
+					info.Dropped = t.Dropped()
+					part.Tables = append(part.Tables, described.Add(t, info))
 					size += t.Spec().SizeVT()
 				}
 			}

@@ -462,10 +462,15 @@ type StoreMove struct {
 	// The revision of the settings that it made.
 	Revision uint64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
 	// As in ConfigureRequest.
-	OldStoreGone  bool `protobuf:"varint,2,opt,name=old_store_gone,json=oldStoreGone,proto3" json:"old_store_gone,omitempty"`
-	AllowMissing  bool `protobuf:"varint,3,opt,name=allow_missing,json=allowMissing,proto3" json:"allow_missing,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OldStoreGone bool `protobuf:"varint,2,opt,name=old_store_gone,json=oldStoreGone,proto3" json:"old_store_gone,omitempty"`
+	AllowMissing bool `protobuf:"varint,3,opt,name=allow_missing,json=allowMissing,proto3" json:"allow_missing,omitempty"`
+	// What allow_missing has given up: how many files and backups, and the first few of each. Before level 5, only the move's own answer has them.
+	GivenUpFiles        uint64   `protobuf:"varint,770,opt,name=given_up_files,json=givenUpFiles,proto3" json:"given_up_files,omitempty"`
+	FirstGivenUpFiles   []string `protobuf:"bytes,771,rep,name=first_given_up_files,json=firstGivenUpFiles,proto3" json:"first_given_up_files,omitempty"`
+	GivenUpBackups      uint64   `protobuf:"varint,772,opt,name=given_up_backups,json=givenUpBackups,proto3" json:"given_up_backups,omitempty"`
+	FirstGivenUpBackups []string `protobuf:"bytes,773,rep,name=first_given_up_backups,json=firstGivenUpBackups,proto3" json:"first_given_up_backups,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *StoreMove) Reset() {
@@ -517,6 +522,34 @@ func (x *StoreMove) GetAllowMissing() bool {
 		return x.AllowMissing
 	}
 	return false
+}
+
+func (x *StoreMove) GetGivenUpFiles() uint64 {
+	if x != nil {
+		return x.GivenUpFiles
+	}
+	return 0
+}
+
+func (x *StoreMove) GetFirstGivenUpFiles() []string {
+	if x != nil {
+		return x.FirstGivenUpFiles
+	}
+	return nil
+}
+
+func (x *StoreMove) GetGivenUpBackups() uint64 {
+	if x != nil {
+		return x.GivenUpBackups
+	}
+	return 0
+}
+
+func (x *StoreMove) GetFirstGivenUpBackups() []string {
+	if x != nil {
+		return x.FirstGivenUpBackups
+	}
+	return nil
 }
 
 type BuildList struct {
@@ -813,6 +846,10 @@ type ShardStatus struct {
 	// Ingests that a takeover has left out: those that wait for a salvage, and those that there was no room to remember.
 	UnsalvagedIngests uint64 `protobuf:"varint,291,opt,name=unsalvaged_ingests,json=unsalvagedIngests,proto3" json:"unsalvaged_ingests,omitempty"`
 	UnlistedIngests   uint64 `protobuf:"varint,292,opt,name=unlisted_ingests,json=unlistedIngests,proto3" json:"unlisted_ingests,omitempty"`
+	// The other changes that a takeover has left out, such as drops. A salvage names them.
+	LostChanges uint64 `protobuf:"varint,770,opt,name=lost_changes,json=lostChanges,proto3" json:"lost_changes,omitempty"`
+	// The dropped tables whose deleting a recovery has paused.
+	PausedDroppedTables uint64 `protobuf:"varint,771,opt,name=paused_dropped_tables,json=pausedDroppedTables,proto3" json:"paused_dropped_tables,omitempty"`
 	// Objects of earlier epochs that no table has. They are counted soon after each epoch begins, and by CountEarlierUploads.
 	EarlierUploads     uint64 `protobuf:"varint,293,opt,name=earlier_uploads,json=earlierUploads,proto3" json:"earlier_uploads,omitempty"`
 	EarlierUploadBytes uint64 `protobuf:"varint,294,opt,name=earlier_upload_bytes,json=earlierUploadBytes,proto3" json:"earlier_upload_bytes,omitempty"`
@@ -1167,6 +1204,20 @@ func (x *ShardStatus) GetUnsalvagedIngests() uint64 {
 func (x *ShardStatus) GetUnlistedIngests() uint64 {
 	if x != nil {
 		return x.UnlistedIngests
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetLostChanges() uint64 {
+	if x != nil {
+		return x.LostChanges
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetPausedDroppedTables() uint64 {
+	if x != nil {
+		return x.PausedDroppedTables
 	}
 	return 0
 }
@@ -2717,11 +2768,15 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\rsafe_defaults\x18\xd0\x05 \x01(\bR\fsafeDefaults\x12*\n" +
 	"\x0estore_lease_ms\x18\x9e\x05 \x01(\x04H\x01R\fstoreLeaseMs\x88\x01\x01B\x12\n" +
 	"\x10_balancer_pausedB\x11\n" +
-	"\x0f_store_lease_msJ\x04\bd\x10g\"r\n" +
+	"\x0f_store_lease_msJ\x04\bd\x10g\"\xac\x02\n" +
 	"\tStoreMove\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12$\n" +
 	"\x0eold_store_gone\x18\x02 \x01(\bR\foldStoreGone\x12#\n" +
-	"\rallow_missing\x18\x03 \x01(\bR\fallowMissing\"#\n" +
+	"\rallow_missing\x18\x03 \x01(\bR\fallowMissing\x12%\n" +
+	"\x0egiven_up_files\x18\x82\x06 \x01(\x04R\fgivenUpFiles\x120\n" +
+	"\x14first_given_up_files\x18\x83\x06 \x03(\tR\x11firstGivenUpFiles\x12)\n" +
+	"\x10given_up_backups\x18\x84\x06 \x01(\x04R\x0egivenUpBackups\x124\n" +
+	"\x16first_given_up_backups\x18\x85\x06 \x03(\tR\x13firstGivenUpBackups\"#\n" +
 	"\tBuildList\x12\x16\n" +
 	"\x06builds\x18\x01 \x03(\tR\x06builds\"\xd0\x03\n" +
 	"\aGenesis\x12\x1d\n" +
@@ -2741,7 +2796,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x05level\x18e \x01(\rR\x05level\"4\n" +
 	"\x06Parent\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
-	"\x06backup\x18\x02 \x01(\tR\x06backup\"\xbc\x14\n" +
+	"\x06backup\x18\x02 \x01(\tR\x06backup\"\x95\x15\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.tamp.v1.ReplicaStateR\x05state\x12\x16\n" +
@@ -2784,7 +2839,9 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\vcloned_from\x18\xa2\x02 \x01(\v2\x0f.tamp.v1.ParentR\n" +
 	"clonedFrom\x12.\n" +
 	"\x12unsalvaged_ingests\x18\xa3\x02 \x01(\x04R\x11unsalvagedIngests\x12*\n" +
-	"\x10unlisted_ingests\x18\xa4\x02 \x01(\x04R\x0funlistedIngests\x12(\n" +
+	"\x10unlisted_ingests\x18\xa4\x02 \x01(\x04R\x0funlistedIngests\x12\"\n" +
+	"\flost_changes\x18\x82\x06 \x01(\x04R\vlostChanges\x123\n" +
+	"\x15paused_dropped_tables\x18\x83\x06 \x01(\x04R\x13pausedDroppedTables\x12(\n" +
 	"\x0fearlier_uploads\x18\xa5\x02 \x01(\x04R\x0eearlierUploads\x121\n" +
 	"\x14earlier_upload_bytes\x18\xa6\x02 \x01(\x04R\x12earlierUploadBytes\x12\x1c\n" +
 	"\treplaying\x18x \x01(\bR\treplaying\x12\x19\n" +

@@ -283,6 +283,42 @@ func (m *StoreMove) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.FirstGivenUpBackups) > 0 {
+		for iNdEx := len(m.FirstGivenUpBackups) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.FirstGivenUpBackups[iNdEx])
+			copy(dAtA[i:], m.FirstGivenUpBackups[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FirstGivenUpBackups[iNdEx])))
+			i--
+			dAtA[i] = 0x30
+			i--
+			dAtA[i] = 0xaa
+		}
+	}
+	if m.GivenUpBackups != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GivenUpBackups))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0xa0
+	}
+	if len(m.FirstGivenUpFiles) > 0 {
+		for iNdEx := len(m.FirstGivenUpFiles) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.FirstGivenUpFiles[iNdEx])
+			copy(dAtA[i:], m.FirstGivenUpFiles[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FirstGivenUpFiles[iNdEx])))
+			i--
+			dAtA[i] = 0x30
+			i--
+			dAtA[i] = 0x9a
+		}
+	}
+	if m.GivenUpFiles != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GivenUpFiles))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.AllowMissing {
 		i--
 		if m.AllowMissing {
@@ -570,6 +606,20 @@ func (m *ShardStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PausedDroppedTables != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PausedDroppedTables))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.LostChanges != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostChanges))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.MergedRuns != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MergedRuns))
@@ -2492,6 +2542,24 @@ func (m *StoreMove) SizeVT() (n int) {
 	if m.AllowMissing {
 		n += 2
 	}
+	if m.GivenUpFiles != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GivenUpFiles))
+	}
+	if len(m.FirstGivenUpFiles) > 0 {
+		for _, s := range m.FirstGivenUpFiles {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.GivenUpBackups != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GivenUpBackups))
+	}
+	if len(m.FirstGivenUpBackups) > 0 {
+		for _, s := range m.FirstGivenUpBackups {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2827,6 +2895,12 @@ func (m *ShardStatus) SizeVT() (n int) {
 	}
 	if m.MergedRuns != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MergedRuns))
+	}
+	if m.LostChanges != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostChanges))
+	}
+	if m.PausedDroppedTables != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PausedDroppedTables))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4076,6 +4150,108 @@ func (m *StoreMove) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AllowMissing = bool(v != 0)
+		case 770:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GivenUpFiles", wireType)
+			}
+			m.GivenUpFiles = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GivenUpFiles |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 771:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstGivenUpFiles", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FirstGivenUpFiles = append(m.FirstGivenUpFiles, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 772:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GivenUpBackups", wireType)
+			}
+			m.GivenUpBackups = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GivenUpBackups |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 773:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstGivenUpBackups", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FirstGivenUpBackups = append(m.FirstGivenUpBackups, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6278,6 +6454,44 @@ func (m *ShardStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MergedRuns |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 770:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostChanges", wireType)
+			}
+			m.LostChanges = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostChanges |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 771:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PausedDroppedTables", wireType)
+			}
+			m.PausedDroppedTables = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PausedDroppedTables |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

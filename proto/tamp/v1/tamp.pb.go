@@ -1546,8 +1546,10 @@ type ListTablesRequest struct {
 	Search string `protobuf:"bytes,120,opt,name=search,proto3" json:"search,omitempty"`
 	// Also the tables that were dropped after an export, for as long as they have files.
 	DroppedAfterExport bool `protobuf:"varint,121,opt,name=dropped_after_export,json=droppedAfterExport,proto3" json:"dropped_after_export,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Only the dropped tables whose deleting a recovery has paused. To resume one, alter it by its name, id and revision.
+	DroppedAndPaused bool `protobuf:"varint,770,opt,name=dropped_and_paused,json=droppedAndPaused,proto3" json:"dropped_and_paused,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListTablesRequest) Reset() {
@@ -1597,6 +1599,13 @@ func (x *ListTablesRequest) GetSearch() string {
 func (x *ListTablesRequest) GetDroppedAfterExport() bool {
 	if x != nil {
 		return x.DroppedAfterExport
+	}
+	return false
+}
+
+func (x *ListTablesRequest) GetDroppedAndPaused() bool {
+	if x != nil {
+		return x.DroppedAndPaused
 	}
 	return false
 }
@@ -2694,11 +2703,12 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x19\n" +
 	"\bif_empty\x18Z \x01(\bR\aifEmpty\x12!\n" +
-	"\fif_restoring\x18x \x01(\tR\vifRestoring\"u\n" +
+	"\fif_restoring\x18x \x01(\tR\vifRestoring\"\xa4\x01\n" +
 	"\x11ListTablesRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
 	"\x06search\x18x \x01(\tR\x06search\x120\n" +
-	"\x14dropped_after_export\x18y \x01(\bR\x12droppedAfterExport\"<\n" +
+	"\x14dropped_after_export\x18y \x01(\bR\x12droppedAfterExport\x12-\n" +
+	"\x12dropped_and_paused\x18\x82\x06 \x01(\bR\x10droppedAndPaused\"<\n" +
 	"\x12ListTablesResponse\x12&\n" +
 	"\x06tables\x18\x01 \x03(\v2\x0e.tamp.v1.TableR\x06tables\"\x85\x01\n" +
 	"\x0fListJobsRequest\x12\x14\n" +

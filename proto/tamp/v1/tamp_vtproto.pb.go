@@ -1506,6 +1506,18 @@ func (m *ListTablesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DroppedAndPaused {
+		i--
+		if m.DroppedAndPaused {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.DroppedAfterExport {
 		i--
 		if m.DroppedAfterExport {
@@ -3045,6 +3057,9 @@ func (m *ListTablesRequest) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.DroppedAfterExport {
+		n += 3
+	}
+	if m.DroppedAndPaused {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -7004,6 +7019,26 @@ func (m *ListTablesRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DroppedAfterExport = bool(v != 0)
+		case 770:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DroppedAndPaused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DroppedAndPaused = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,150 @@
+package catalog
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/wire"
+)
+
+// An operator can go on in a store that lacks some files, and so give them up. From level 5 the shard remembers which, for two reasons:
+//
+//   - A backup that names such a file must not be called complete.
+//   - The file must not stop the next recovery, since it is lost already.
+//
+// For example, a restore gives up the file f, and the operator removes f from its table. The restore's own backup still names f,
+// so it is listed as lacking files. The next backup is complete, and a later takeover needs no --allow-missing.
+//
+// The catalog cannot see the store. Package chores/takeover looks there, and logs the whole record each time that it changes.
+
+var givenUpFiles = registerRecord[wire.GivenUpFiles]("given-up files", nil)
+
+// GivenUpFiles returns the record, which may be nil, and never changes.
+func (c *Catalog) GivenUpFiles() *wire.GivenUpFiles { return givenUpFiles.get(c) }
+
+// HashOfGivenUp stands for a path in the record. It is stored, so it must never change.
+func HashOfGivenUp(path string) uint64 { return xxhash.Sum64String(path) }
+
+// IsGivenUp reports whether a record has a path.
+func IsGivenUp(g *wire.GivenUpFiles, path string) bool {
+	_, found := slices.BinarySearch(g.GetHashes(), HashOfGivenUp(path))
+	return found
+}
+
+// StillLacksFiles reports whether a record's last look found any file missing.
+func StillLacksFiles(g *wire.GivenUpFiles) bool { return g.GetAnyTable() || len(g.GetTables()) > 0 }
+
+func (c *Catalog) setGivenUpFiles(step *wire.RecoveryStep) *wire.Outcome {
+	if step.GetTenure() != c.chain.GetTenure() || step.GetGivenUp().GetRevision() != c.GivenUpFiles().GetRevision()+1 {
+		return c.disturbed()
+	}
+	givenUpFiles.set(c, clone(step.GetGivenUp()))
+	return nil
+}
+
+// SettledThrough returns the number of the last tag before any that is unsettled. The files of the tags up to there can no longer change.
+func SettledThrough(b *wire.Backups) (number uint64) {
+	for _, h := range b.GetHolds() {
+		if !h.Settled && !h.OldLayout {
+			break
+		}
+		number = h.Number
+	}
+	return number
+}
+
+// Tags returns copies of the shard's tags, as others need to know them.
+func (c *Catalog) Tags() (tags []*wire.BackupHold) {
+	for _, h := range c.backups.GetHolds() {
+		tags = append(tags, c.describeTag(h))
+	}
+	return tags
+}
+
+// describeTag says whether a tag lacks files. While that is not yet known, it shows the tag as unsettled, so that its backup waits.
+func (c *Catalog) describeTag(h *wire.BackupHold) *wire.BackupHold {
+	h, g := WithoutCounters(h), c.GivenUpFiles()
+	if _, lacks := slices.BinarySearch(g.GetLacking(), h.Number); lacks && h.At != nil {
+		h.At.LacksFiles = true
+	}
+	h.Settled = h.Settled && (!StillLacksFiles(g) || h.Number <= g.GetCheckedThrough())
+	return h
+}
+
+// markLacking applies one shard's word to the register, and follows a change.
+func (c *Catalog) markLacking(step *wire.BackupStep) {
+	lacking := &wire.Backups{Holds: step.Holds}
+	for _, h := range c.backups.Holds {
+		if uint64(step.Shard) >= uint64(len(h.Parts)) {
+			continue
+		}
+		if part, lacks := h.Parts[step.Shard], hasTag(lacking, h); part.LacksFiles != lacks {
+			part.LacksFiles = lacks
+			c.wantLink()
+		}
+	}
+}
+
+// LacksFiles reports whether a complete backup in the register names files that were given up.
+func LacksFiles(h *wire.BackupHold) bool {
+	return slices.ContainsFunc(h.GetParts(), (*wire.TagLink).GetLacksFiles)
+}
+
+// KeptSizes yields the path and the size of each file that has left the table, and that a backup names.
+func (im *Image) KeptSizes(yield func(string, uint64) bool) {
+	for k := range im.kept.all {
+		for path, bytes := range im.sizesOf(k) {
+			if !yield(path, bytes) {
+				return
+			}
+		}
+	}
+}
+
+func (im *Image) sizesOf(k keptRuns) func(func(string, uint64) bool) {
+	return func(yield func(string, uint64) bool) {
+		_, packed := k.parse()
+		for run := range runstore.Each(packed) {
+			for f := range run.EachFile() {
+				if !yield(im.path(f.Origin, f.Name), f.Bytes) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// TagsNaming returns the numbers of the tags that name any of the chosen files of a table. The tags must be of the same moment as the image.
+func (im *Image) TagsNaming(tags *wire.Backups, chosen func(path string, bytes uint64) bool) (numbers []uint64) {
+	holds := (&backups{Backups: tags}).inForce()
+	// A later tag names every live file that an earlier one does, so it is enough to find the first that names any.
+	first := len(holds)
+	for run := range im.Runs {
+		for f := range run.EachFile() {
+			if chosen(im.path(f.Origin, f.Name), f.Bytes) {
+				first = sort.Search(first, func(i int) bool { return inBackup(holds[:i+1], f.Origin) })
+			}
+		}
+	}
+	spans := map[[2]uint64]bool{}
+	for k := range im.kept.all {
+		for path, bytes := range im.sizesOf(k) {
+			if chosen(path, bytes) {
+				spans[[2]uint64{k.first, k.last}] = true
+			}
+		}
+	}
+	for i, h := range holds {
+		names := i >= first
+		for span := range spans {
+			names = names || span[0] <= h.Number && h.Number <= span[1]
+		}
+		if names {
+			numbers = append(numbers, h.Number)
+		}
+	}
+	return numbers
+}
