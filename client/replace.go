@@ -37,6 +37,9 @@ func among(cells *tampv1.Cells, run *tampv1.Run) bool {
 // If anything was written to those cells since they were read, nothing changes, and the error is a conflict verdict
 // that names the cell. Read them again and start over.
 //
+// A replacement with fewer rows than the cells have is invalid, unless you set read.RemoveRows. In a newest-wins table,
+// set read.RowsRead to the number of rows that you read, or overwritten rows that are still stored count as removed.
+//
 // A key of a newest-wins table must stay in its cell, or a later write there would not hide it. So if one cell was read
 // and another gets a run, the result is invalid, unless you have made sure of that and set read.KeysStay.
 func (in *Ingest) ReplaceCells(ctx context.Context, read *tampv1.Replacement, runs ...*tampv1.Run) (version uint64, err error) {

@@ -22,6 +22,8 @@ type Slot struct {
 
 	mu   sync.Mutex
 	held *Lease // The attempt that has neither a result nor a release yet.
+	// That attempt's InputsHash, taken before the caller can change the job.
+	inputsHash uint64
 	// unanswered counts the results, releases and declines that have no answer yet.
 	unanswered  int
 	allAnswered chan struct{} // Closed when unanswered falls to 0, if Close is waiting.
@@ -42,8 +44,8 @@ func (c *Client) NewSlot(poll *tampv1.PollRequest, settled func(lease *Lease, ve
 // Each lease must be followed by Commit, Release or Close.
 func (s *Slot) Next(ctx context.Context) (*Lease, error) { return s.next(ctx) }
 
-// Commit sends the result of the slot's attempt, and fills in its token. Then it is like Next: it waits for
-// the next job, not for the verdict. The result is sent even if ctx has ended.
+// Commit sends the result of the slot's attempt, and fills in its token and its InputsHash. Then it is like Next: it waits
+// for the next job, not for the verdict. The result is sent even if ctx has ended.
 func (s *Slot) Commit(ctx context.Context, result *tampv1.CommitRequest) (*Lease, error) {
 	lease := s.finish()
 	if lease == nil {
@@ -55,7 +57,7 @@ func (s *Slot) Commit(ctx context.Context, result *tampv1.CommitRequest) (*Lease
 		s.settled(lease, 0, err)
 		return s.next(ctx)
 	}
-	result.Token = lease.GetToken()
+	result.Token, result.InputsHash = lease.GetToken(), s.inputsHash
 	commit := &call{patient: true}
 	commit.encodeCommit(result)
 	commit.answered = func(answer *tampv1.Answer) {
@@ -136,7 +138,7 @@ func (s *Slot) next(ctx context.Context, result ...*call) (*Lease, error) {
 	lease := &Lease{Lease: answer.GetLease(), parent: ctx}
 	s.client.hold(lease, s.client.now())
 	s.mu.Lock()
-	s.held = lease
+	s.held, s.inputsHash = lease, lease.GetJob().InputsHash()
 	s.mu.Unlock()
 	return lease, nil
 }

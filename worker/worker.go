@@ -131,7 +131,6 @@ func (w *worker) serve(running, working context.Context, slot *client.Slot) erro
 	lease, err := slot.Next(ctx)
 	for err == nil {
 		busy.Store(true)
-		inputsHash := lease.GetJob().InputsHash() // A merger may change the job.
 		result, failure := w.attempt(lease)
 		if failure != nil {
 			w.giveUp(slot, lease, failure)
@@ -146,7 +145,7 @@ func (w *worker) serve(running, working context.Context, slot *client.Slot) erro
 		if w.gate.open() {
 			w.Logger.Info("a merge worked; no longer holding back")
 		}
-		commit := &tampv1.CommitRequest{Drops: result.Drops, Unchanged: result.Unchanged, InputsHash: inputsHash}
+		commit := &tampv1.CommitRequest{Drops: result.Drops, Unchanged: result.Unchanged}
 		if len(result.Files) > 0 {
 			commit.Runs = []*tampv1.Run{{Files: result.Files}}
 		}

@@ -183,6 +183,7 @@ func (d *Driver) replace(ctx context.Context) error {
 		listing, rows, err := d.scan(ctx, Query{Choice: Choice{Cells: cells}, WholeCells: true})
 		if err == nil && len(rows) > 0 && cells.MinWindow != nil {
 			d.read, d.readRows = client.CellsRead(listing.Table, cells, listing.Runs), rows
+			d.read.RemoveRows = true
 			for i, r := range rows {
 				rows[i] = d.model[r.identity()].Row
 			}

@@ -116,7 +116,9 @@ func (t *sideTable) replaceCell(ctx context.Context, cell *tampv1.Cells) error {
 	if err != nil {
 		return err
 	}
-	_, err = ingest.ReplaceCells(ctx, client.CellsRead(listing.GetTable(), cell, listing.GetRuns()), &tampv1.Run{Window: cell.GetMinWindow(), Files: files})
+	read := client.CellsRead(listing.GetTable(), cell, listing.GetRuns())
+	read.RemoveRows = true
+	_, err = ingest.ReplaceCells(ctx, read, &tampv1.Run{Window: cell.GetMinWindow(), Files: files})
 	if client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_CONFLICT) {
 		return nil // The checker judges whether it had a cause.
 	}

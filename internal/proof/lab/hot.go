@@ -140,7 +140,7 @@ func (v *volley) take(ctx context.Context, i int) (shot, *client.Slot, error) {
 		return shot{}, nil, fmt.Errorf("poll for a job of %s: %w", v.table.name, err)
 	}
 	merged := mergeMetadata(lease.GetJob(), lease.Path("0"), false)
-	result := &tampv1.CommitRequest{Token: lease.GetToken(), Runs: []*tampv1.Run{{Files: merged.Files}}}
+	result := &tampv1.CommitRequest{Token: lease.GetToken(), Runs: []*tampv1.Run{{Files: merged.Files}}, InputsHash: lease.GetJob().InputsHash()}
 	return shot{c, result, describe(lease.GetJob(), merged).Removed, tampv1.VerdictKind_VERDICT_KIND_COMMITTED}, slot, nil
 }
 

@@ -22,7 +22,7 @@ func startReplacer(c *client) {
 }
 
 func (c *client) replaceCells(spec *tampv1.TableSpec, done func()) {
-	cells := pick(c.world, &tampv1.Cells{}, &tampv1.Cells{Partition: new("p")}, &tampv1.Cells{MaxWindow: new(int64(-1))}, &tampv1.Cells{Partition: new(""), MinWindow: new(int64(0))})
+	cells := pick(c.world, &tampv1.Cells{}, &tampv1.Cells{Partition: new("p")}, &tampv1.Cells{MaxWindow: new(int64(-1))}, &tampv1.Cells{Partition: new(""), MinWindow: new(int64(0)), MaxWindow: new(int64(0))})
 	list := &tampv1.ListFilesRequest{Table: spec.GetName(), Partition: cells.Partition, MinWindow: cells.MinWindow, MaxWindow: cells.MaxWindow}
 	c.read(&check.Read{Request: &check.Read_List{List: list}}, func(r *check.Read) {
 		if r.GetTable() == nil {
@@ -43,7 +43,7 @@ func (c *client) replaceCells(spec *tampv1.TableSpec, done func()) {
 func (h *holder) commitReplacement(spec *tampv1.TableSpec, listing *check.Read, cells *tampv1.Cells) {
 	table := listing.GetTable()
 	replacement := &tampv1.Replacement{TableId: table.GetId(), Incarnation: table.GetIncarnation(), Cells: cells, Version: new(table.GetVersion())}
-	replacement.KeysStay = true // It copies no row that it has read.
+	replacement.KeysStay, replacement.RemoveRows = true, true // It copies no row that it has read.
 	for _, run := range listing.GetRuns() {
 		i := slices.IndexFunc(replacement.GetRead(), func(c *tampv1.CellVersion) bool {
 			return c.GetPartition() == run.GetPartition() && c.GetWindow() == run.GetWindow()
