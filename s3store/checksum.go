@@ -33,6 +33,7 @@ const (
 
 const (
 	crcHeader          = "X-Amz-Checksum-Crc32c"
+	crc64Header        = "X-Amz-Checksum-Crc64nvme"
 	checksumTypeHeader = "X-Amz-Checksum-Type"
 	checksumModeHeader = "X-Amz-Checksum-Mode"
 	fullObject         = "FULL_OBJECT"
@@ -117,7 +118,7 @@ var algorithms = []struct {
 }{
 	{crcHeader, func() hash.Hash { return CRC{crc32.New(castagnoli)} }},
 	{"X-Amz-Checksum-Crc32", func() hash.Hash { return CRC{crc32.NewIEEE()} }},
-	{"X-Amz-Checksum-Crc64nvme", func() hash.Hash { return CRC{crc64.New(nvme)} }},
+	{crc64Header, func() hash.Hash { return CRC{crc64.New(nvme)} }},
 	{"X-Amz-Checksum-Sha1", sha1.New},
 	{"X-Amz-Checksum-Sha256", sha256.New},
 	{"X-Amz-Checksum-Sha512", sha512.New},
@@ -134,13 +135,18 @@ func (s *Store) Checksum(ctx context.Context, path string) (hash.Hash, []byte, e
 	if err != nil {
 		return nil, nil, err
 	}
-	if kind := header.Get(checksumTypeHeader); kind != "" && !strings.EqualFold(kind, fullObject) {
+	kind := header.Get(checksumTypeHeader)
+	if kind != "" && !strings.EqualFold(kind, fullObject) {
 		return s.checksumOfParts(ctx, path, header, size)
 	}
 	for _, known := range algorithms {
 		// A checksum of the checksums of parts ends in their number, and so does not decode.
 		h := known.newHash()
 		if sum, err := base64.StdEncoding.DecodeString(header.Get(known.header)); err == nil && len(sum) == h.Size() {
+			// S3 has a CRC64 only of whole objects.
+			if parts := partsInETag(header); parts > 0 && kind == "" && known.header != crc64Header {
+				return s.checksumOfEitherKind(ctx, path, size, parts, known.newHash, sum)
+			}
 			return h, sum, nil
 		}
 	}

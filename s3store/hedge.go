@@ -2,7 +2,11 @@ package s3store
 
 import (
 	"context"
+	"fmt"
 	"net/http"
+	"slices"
+	"sync"
+	"time"
 
 	"github.com/quarrystone/tamp/internal/hedge"
 )
@@ -16,34 +20,81 @@ type hedges struct {
 	// Requests with a limit have their own, so that no others use up their copies.
 	limitedBudget hedge.Budget
 	limited       hedge.Times
+	limitedWrites writeTimes
 }
 
-// open is send for a caller that reads the answer's body itself, and closes it.
+// open is send for a caller that reads the answer's body itself, and closes it. Only a read is ever sent twice at once.
 func (s *Store) open(ctx context.Context, r request) (*http.Response, error) {
-	times := s.timesFor(ctx, r)
-	if times == nil {
+	kind, limited := r.kind(), hedge.LimitOf(ctx) != 0
+	isRead := kind == getRequest || kind == headRequest || kind == listRequest && limited
+	if !isRead || !s.mayHedge(ctx, reads, r.path) {
 		return s.openOnce(ctx, r)
 	}
 	send := func(ctx context.Context) (*http.Response, error) { return s.openOnce(ctx, r) }
-	budget := &s.hedges.budget
-	if hedge.LimitOf(ctx) != 0 {
+	budget, times := &s.hedges.budget, &s.hedges.reads
+	if limited {
 		budget, times = &s.hedges.limitedBudget, &s.hedges.limited
 	}
 	return hedge.Do(ctx, budget, times, send, func(answer *http.Response) { _ = answer.Body.Close() })
 }
 
-// timesFor returns nil for a request that must not be sent twice at once.
-func (s *Store) timesFor(ctx context.Context, r request) *hedge.Times {
-	times, l := &s.hedges.reads, reads
-	switch kind := r.kind(); {
-	case kind == putRequest && r.query == nil && r.body.Size() <= maxHedgedBytes && hedge.AllowsWrites(ctx):
-		times, l = &s.hedges.writes, writes
-	case kind == listRequest && hedge.LimitOf(ctx) != 0:
-	case kind != getRequest && kind != headRequest:
-		return nil
+func (s *Store) mayHedge(ctx context.Context, l lane, path string) bool {
+	return ctx.Value(beforeRetryKey{}) == nil && !s.pacers.find(l, folderOf(path)).isSlowed()
+}
+
+// HedgeWrite is for package worker. It calls send, and once more beside that if a small write is late by this store's
+// recent times. Each call of send must write a path of its own, and return it. The result is the first that succeeds.
+func (s *Store) HedgeWrite(ctx context.Context, path string, size int64, send func(context.Context) (string, error)) (string, error) {
+	if size > maxHedgedBytes || !s.mayHedge(ctx, writes, path) {
+		return send(ctx)
 	}
-	if ctx.Value(beforeRetryKey{}) != nil || s.pacers.find(l, folderOf(r.path)).isSlowed() {
-		return nil
+	return hedge.Do(ctx, &s.hedges.budget, &s.hedges.writes, send, func(string) {})
+}
+
+// writeTimes has how long the latest writes with a limit took, those that their callers gave up included.
+type writeTimes struct {
+	mu     sync.Mutex
+	latest [16]time.Duration
+	count  int
+}
+
+func (t *writeTimes) add(took time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.latest[t.count%len(t.latest)] = took
+	t.count++
+}
+
+// patience is twice the second longest. So one stalled connection changes nothing, but in a store that takes 3 s
+// for every write, the third write is waited for.
+func (t *writeTimes) patience() time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	sorted := t.latest
+	slices.Sort(sorted[:])
+	return 2 * sorted[len(sorted)-2]
+}
+
+// awaitWrite makes one try at a write under hedge.WithLimit. If that is late, it fails at once, so that the caller can go on
+// under another name. The request is left to finish, within the usual time limit, so write must not use the caller's memory.
+func (s *Store) awaitWrite(ctx context.Context, write func(context.Context) error) error {
+	began, times, done := time.Now(), &s.hedges.limitedWrites, make(chan error, 1)
+	own, cancel := context.WithTimeout(context.WithoutCancel(ctx), s.timeout)
+	defer context.AfterFunc(ctx, cancel)()
+	go func() {
+		defer cancel()
+		err := write(own)
+		if err == nil {
+			times.add(time.Since(began))
+		}
+		done <- err
+	}()
+	for wait := hedge.LimitOf(ctx); wait > 0; wait = times.patience() - time.Since(began) {
+		select {
+		case err := <-done:
+			return err
+		case <-time.After(wait):
+		}
 	}
-	return times
+	return fmt.Errorf("no answer in %v", time.Since(began).Round(100*time.Millisecond))
 }

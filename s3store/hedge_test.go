@@ -23,7 +23,10 @@ func TestLateRequestsAreSentAgainWithinABudget(t *testing.T) {
 		return err
 	}
 	put := func(ctx context.Context, s *Store) error { return s.Put(ctx, "t/a", strings.NewReader("bytes"), 5) }
-	putOutput := func(ctx context.Context, s *Store) error { return put(hedge.AllowWrites(ctx), s) }
+	putOutput := func(ctx context.Context, s *Store) error {
+		_, err := s.PutFresh(hedge.AllowWrites(ctx), "t/a", strings.NewReader("bytes"), 5)
+		return err
+	}
 	getChecked := func(ctx context.Context, s *Store) error {
 		return get(BeforeRetry(ctx, func() error { return nil }), s)
 	}

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/quarrystone/tamp/internal/freshname"
 )
 
 // A partPlan says how a body is sent. One of up to bytes takes one PUT. A larger one goes in parts of that size, which
@@ -135,7 +137,8 @@ func (s *Store) sendParts(ctx context.Context, u *upload, size int64, plan partP
 
 func (s *Store) sendPart(ctx context.Context, u *upload, index int, body payload) error {
 	r := request{method: http.MethodPut, path: u.Path, query: url.Values{"uploadId": {u.ID}, "partNumber": {strconv.Itoa(index + 1)}}}
-	return s.do(ctx, call{verb: "writing a part of", path: u.Path, lane: writes, bytes: int(body.Size())}, func(ctx context.Context) error {
+	// To start a large upload again after each internal error would cost too much. The server checks the parts when it joins them.
+	return s.do(freshname.KeepingName(ctx), call{verb: "writing a part of", path: u.Path, lane: writes, bytes: int(body.Size()), stores: true}, func(ctx context.Context) error {
 		mode := int32(sendMD5)
 		if u.withCRC {
 			mode = s.checksums.Load()
@@ -166,9 +169,9 @@ func (s *Store) complete(ctx context.Context, u *upload, size int64) error {
 		r.header.Set(checksumTypeHeader, fullObject)
 	}
 	ended := false
-	err = s.do(ctx, call{verb: "finishing", path: u.Path, lane: writes, bytes: int(size / serverCopyFactor)}, func(ctx context.Context) error {
+	err = s.do(ctx, call{verb: "finishing", path: u.Path, lane: writes, bytes: int(size / serverCopyFactor), stores: true}, func(ctx context.Context) error {
 		err := s.send(ctx, r, func(answer *http.Response) error { return readDocument(answer, &struct{}{}) })
-		// An earlier copy of this request may have worked, and its answer been lost.
+		// An earlier try may have worked, although the server answered it with an internal error.
 		ended = refusalIn(err).Code == noSuchUpload
 		if ended {
 			return nil

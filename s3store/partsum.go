@@ -1,6 +1,7 @@
 package s3store
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/base64"
@@ -29,10 +30,16 @@ type PartsHash struct {
 	ends    []int64
 	sums    []byte
 	written int64
+	// whole is set if the store does not say whether its checksum, recorded, is of the parts or of all the bytes. Either then passes.
+	whole    hash.Hash
+	recorded []byte
 }
 
 // Write implements [hash.Hash].
 func (h *PartsHash) Write(p []byte) (int, error) {
+	if h.whole != nil {
+		h.whole.Write(p)
+	}
 	rest := p
 	for part := len(h.sums) / h.Size(); part < len(h.ends)-1 && h.written+int64(len(rest)) >= h.ends[part]; part++ {
 		n := h.ends[part] - h.written
@@ -47,6 +54,9 @@ func (h *PartsHash) Write(p []byte) (int, error) {
 
 // Sum implements [hash.Hash].
 func (h *PartsHash) Sum(b []byte) []byte {
+	if h.whole != nil && bytes.Equal(h.whole.Sum(nil), h.recorded) {
+		return append(b, h.recorded...)
+	}
 	all := h.newHash()
 	all.Write(h.sums)
 	all.Write(h.Hash.Sum(nil))
@@ -57,6 +67,9 @@ func (h *PartsHash) Sum(b []byte) []byte {
 func (h *PartsHash) Reset() {
 	h.Hash.Reset()
 	h.sums, h.written = nil, 0
+	if h.whole != nil {
+		h.whole.Reset()
+	}
 }
 
 // checksumOfParts takes the answer to a HEAD, where such a checksum ends in the number of parts.
@@ -68,9 +81,8 @@ func (s *Store) checksumOfParts(ctx context.Context, path string, header http.He
 		if cmp.Or(err, countErr) != nil || len(sum) != known.newHash().Size() || parts < 1 || parts > maxSummedParts {
 			continue
 		}
-		ends, err := s.endsOfParts(ctx, path, parts)
-		// A server that ignores the part's number gives the whole size for each.
-		if err != nil || ends == nil || ends[parts-1] != size {
+		ends, err := s.endsOfParts(ctx, path, parts, size)
+		if ends == nil {
 			return nil, nil, err
 		}
 		return &PartsHash{Hash: known.newHash(), newHash: known.newHash, ends: ends}, sum, nil
@@ -78,8 +90,27 @@ func (s *Store) checksumOfParts(ctx context.Context, path string, header http.He
 	return nil, nil, nil
 }
 
-// endsOfParts returns nil if the server will not tell.
-func (s *Store) endsOfParts(ctx context.Context, path string, parts int) ([]int64, error) {
+// partsInETag returns the number of parts in which an object was uploaded, or 0 if it was uploaded whole.
+func partsInETag(header http.Header) int {
+	_, number, _ := strings.Cut(strings.Trim(header.Get("Etag"), `"`), "-")
+	if parts, err := strconv.Atoi(number); err == nil && parts > 0 && parts <= maxSummedParts {
+		return parts
+	}
+	return 0
+}
+
+// checksumOfEitherKind is for an object in parts whose checksum has neither a type nor a number of parts. Garage 2.2 gives
+// the sum of the parts' sums in that form, and another server may give the sum of all the bytes.
+func (s *Store) checksumOfEitherKind(ctx context.Context, path string, size int64, parts int, newHash func() hash.Hash, sum []byte) (hash.Hash, []byte, error) {
+	ends, err := s.endsOfParts(ctx, path, parts, size)
+	if ends == nil {
+		return nil, nil, err
+	}
+	return &PartsHash{Hash: newHash(), newHash: newHash, ends: ends, whole: newHash(), recorded: sum}, sum, nil
+}
+
+// endsOfParts returns nil if it fails, or if the server will not tell.
+func (s *Store) endsOfParts(ctx context.Context, path string, parts int, size int64) ([]int64, error) {
 	ends := make([]int64, parts)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(partSizesAtOnce)
@@ -99,5 +130,9 @@ func (s *Store) endsOfParts(ctx context.Context, path string, parts int) ([]int6
 	for i := 1; i < parts; i++ {
 		ends[i] += ends[i-1]
 	}
-	return ends, err
+	// A server that ignores the part's number gives the whole size for each.
+	if err != nil || ends[parts-1] != size {
+		return nil, err
+	}
+	return ends, nil
 }

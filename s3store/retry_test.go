@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -42,7 +43,7 @@ func TestEachRefusalIsWaitedOutRepeatedOrFinal(t *testing.T) {
 			})
 			s.firstPause = time.Microsecond
 			if method == http.MethodPut {
-				err = put(t.Context(), s, "a", []byte("a"))
+				_, err = s.PutFresh(t.Context(), "a", strings.NewReader("a"), 1)
 			} else if body, failed := s.Get(t.Context(), "a", 0, 1); failed != nil {
 				err = failed
 			} else {

@@ -15,6 +15,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -54,6 +55,7 @@ func testServer(t *testing.T, config *tampv1.Store) {
 		"abandoned uploads":                  testAbandonedUploads,
 		"writes beside deletes":              testWritesBesideDeletes,
 		"every other request fails":          testEveryOtherRequestFails,
+		"no write in doubt is repeated":      testNoWriteInDoubtIsRepeated,
 		"a delete fails in part":             testPartialDelete,
 		"a body damaged on the way":          testDamagedBody,
 		"checksums that it vouches for":      testVouchedChecksums,
@@ -128,6 +130,11 @@ func roundTrip(t *testing.T, s *Store, path string, data []byte) {
 	if err := put(t.Context(), s, path, data); err != nil {
 		t.Fatal(err)
 	}
+	wantObject(t, s, path, data)
+}
+
+func wantObject(t *testing.T, s *Store, path string, data []byte) {
+	t.Helper()
 	if got, err := get(t.Context(), s, path, 0, len(data)); err != nil || !bytes.Equal(got, data) {
 		t.Fatalf("read %d of %d bytes: %v", len(got), len(data), err)
 	}
@@ -325,17 +332,32 @@ func testEveryOtherRequestFails(t *testing.T, config *tampv1.Store) {
 		},
 	} {
 		var requests atomic.Int64
+		var hit sync.Map
 		s := through(t, config, func(w http.ResponseWriter, r *http.Request, server http.Handler) {
-			if requests.Add(1)%2 == 1 {
+			fails := requests.Add(1)%2 == 1
+			// An upload in parts starts again if one of its writes gets no answer. So each of those fails once, whenever it comes.
+			if name != "throttled" && r.URL.Query().Has("uploadId") && r.Method != http.MethodDelete {
+				_, before := hit.LoadOrStore(r.Method+r.URL.Query().Get("partNumber"), true)
+				fails = !before
+			}
+			if fails {
 				fault(w, r, server)
 			} else {
 				server.ServeHTTP(w, r)
 			}
 		})
-		roundTrip(t, s, name+"/small", randomBytes(100))
-		roundTrip(t, s, name+"/large", randomBytes(partBytes+100))
+		var written []string
+		for path, data := range map[string][]byte{name + "/small": randomBytes(100), name + "/large": randomBytes(partBytes + 100)} {
+			path, err := s.PutFresh(t.Context(), path, bytes.NewReader(data), int64(len(data)))
+			if err != nil {
+				t.Fatal(name, err)
+			}
+			wantObject(t, s, path, data)
+			written = append(written, path)
+		}
 		paths := listAll(t, s, name+"/")
-		if failed := s.Delete(t.Context(), paths); len(paths) != 2 || len(failed) > 0 || len(listAll(t, s, name+"/")) > 0 {
+		listed := slices.Contains(paths, written[0]) && slices.Contains(paths, written[1]) && (name != "throttled" || len(paths) == 2)
+		if failed := s.Delete(t.Context(), paths); !listed || len(failed) > 0 || len(listAll(t, s, name+"/")) > 0 {
 			t.Fatal(name, paths, failed)
 		}
 	}

@@ -9,6 +9,8 @@ import (
 	"net/http"
 
 	"github.com/minio/minio-go/v7/pkg/s3utils"
+
+	"github.com/quarrystone/tamp/internal/hedge"
 )
 
 const (
@@ -19,6 +21,9 @@ const (
 )
 
 // Put implements worker.Store. It stores size bytes from where body stands. The object appears whole or not at all.
+//
+// If a request may have reached the store and got no answer, Put fails with [ErrInDoubt], and the path must not be written again.
+// For a file of a table, [Store.PutFresh] is simpler.
 //
 // A body that is also an [io.ReaderAt] is sent from where it lies, many parts at once. Any other is read once, through buffers.
 func (s *Store) Put(ctx context.Context, path string, body io.ReadSeeker, size int64) error {
@@ -61,19 +66,36 @@ func (s *Store) put(ctx context.Context, path string, size int64, plan partPlan,
 	}
 	var body payload
 	whole, err := next(0, size)
+	limited := hedge.LimitOf(ctx) != 0 && size <= maxHedgedBytes
+	if err == nil && limited {
+		whole, err = copyOf(whole)
+	}
 	if err == nil {
 		body, err = newPayload(whole)
 	}
 	if err != nil {
 		return fmt.Errorf("reading the body of %s: %w", path, err)
 	}
-	return s.do(ctx, call{verb: "writing", path: path, lane: writes, bytes: int(size)}, func(ctx context.Context) error {
+	write := func(ctx context.Context) error {
 		_, err := s.sendBody(ctx, request{method: http.MethodPut, path: path, header: s.encryption}, body, s.checksums.Load())
 		return err
+	}
+	return s.do(ctx, call{verb: "writing", path: path, lane: writes, bytes: int(size), stores: true}, func(ctx context.Context) error {
+		if limited {
+			return s.awaitWrite(ctx, write)
+		}
+		return write(ctx)
 	})
 }
 
+func copyOf(section *io.SectionReader) (*io.SectionReader, error) {
+	data := make([]byte, section.Size())
+	_, err := io.ReadFull(fromStart(section), data)
+	return sectionOf(data), err
+}
+
 // Copy gives the object at from, which has this size, a second path. The server does the work if it can.
+// Like Put, it may fail with [ErrInDoubt].
 func (s *Store) Copy(ctx context.Context, from, to string, size int64) error {
 	if err := errors.Join(checkPath(from), checkPath(to)); err != nil {
 		return err
@@ -82,7 +104,7 @@ func (s *Store) Copy(ctx context.Context, from, to string, size int64) error {
 	if byServer {
 		header := http.Header{copySourceHeader: {s3utils.EncodePath("/" + s.bucket + "/" + from)}}
 		maps.Copy(header, s.encryption)
-		err := s.do(ctx, call{verb: "copying", path: from, lane: writes, bytes: int(size / serverCopyFactor)}, func(ctx context.Context) error {
+		err := s.do(ctx, call{verb: "copying", path: from, lane: writes, bytes: int(size / serverCopyFactor), stores: true}, func(ctx context.Context) error {
 			err := s.send(ctx, request{method: http.MethodPut, path: to, header: header}, func(answer *http.Response) error {
 				return readDocument(answer, &struct{}{})
 			})

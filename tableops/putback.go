@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/tamp/internal/freshname"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
@@ -26,15 +27,42 @@ func (o ReplaceOptions) putBack(ctx context.Context, store worker.Store, table *
 		report.Files = append(report.Files, old)
 	}
 	for i, old := range report.Files {
-		source, err := os.Open(o.Copies[i].Local)
-		if err == nil {
-			err = errors.Join(store.Put(ctx, old.Path, source, int64(old.Bytes)), source.Close())
-		}
-		if err != nil {
+		if err := overwriteUnlessSame(ctx, localCopy{store, o.Copies[i].Local}, old); err != nil {
 			return ReplaceReport{}, err
 		}
 	}
 	return report, nil
+}
+
+// overwriteUnlessSame leaves an object that has the copy's bytes alone, since a write that is cut off could destroy it.
+// Any other object has nothing to lose.
+func overwriteUnlessSame(ctx context.Context, local localCopy, old *tampv1.File) error {
+	// An object that is too long would pass a read of the declared size.
+	if has, err := hashOf(ctx, local.Store, old); err == nil && endsAt(ctx, local.Store, old) {
+		if gets, err := hashOf(ctx, local, old); err != nil || has == gets {
+			return err
+		}
+	}
+	source, err := os.Open(local.name)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	if err = local.Put(ctx, old.Path, source, int64(old.Bytes)); errors.Is(err, freshname.ErrInDoubt) {
+		return fmt.Errorf(`%w. The store may still be writing it: wait a minute, repeat this command, and keep the copy until "tamp verify --contents" passes`, err)
+	}
+	return err
+}
+
+// endsAt reports whether an object is known to have no byte after its declared size.
+func endsAt(ctx context.Context, store worker.Store, f *tampv1.File) bool {
+	body, err := store.Get(ctx, f.Path, int64(f.Bytes), 1)
+	if err != nil {
+		return false
+	}
+	defer body.Close()
+	n, err := io.Copy(io.Discard, body)
+	return n == 0 && err == nil
 }
 
 // putBackBorrowed takes nobody's word for a copy, since another cluster would read it too.

@@ -119,7 +119,7 @@ func (r *tableRestore) copyBatch(ctx context.Context, store *s3store.Store, prod
 			file.Path = ingest.Path(nameOfCopy(named, f))
 			runs[i].Files, named = append(runs[i].Files, file), named+1
 			group.Go(func() error {
-				if err := copyFile(copying, objects.(*s3store.Store), f, file.Path); err != nil {
+				if err := copyFile(copying, objects.(*s3store.Store), f, file); err != nil {
 					return err
 				}
 				if err := r.noteIfDamaged(copying, objects.(*s3store.Store), file); err != nil {
@@ -140,9 +140,11 @@ func (r *tableRestore) copyBatch(ctx context.Context, store *s3store.Store, prod
 	return err
 }
 
-// copyFile refuses to copy damage that only the store's checksum shows, since the store sums a copy's bytes anew.
-func copyFile(ctx context.Context, store *s3store.Store, f *tampv1.File, to string) error {
-	if err := store.Copy(ctx, f.Path, to, int64(f.Bytes)); err != nil || f.Checksum != nil {
+// copyFile copies f to the path of copied, and changes that path if the first try gets no answer.
+// It refuses to copy damage that only the store's checksum shows, since the store sums a copy's bytes anew.
+func copyFile(ctx context.Context, store *s3store.Store, f, copied *tampv1.File) error {
+	to, err := store.CopyFresh(ctx, f.Path, copied.Path, int64(f.Bytes))
+	if copied.Path = to; err != nil || f.Checksum != nil {
 		return err
 	}
 	hash, want, err := store.Checksum(ctx, f.Path)

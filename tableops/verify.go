@@ -25,6 +25,8 @@ const (
 	Missing = verify.Missing // A live file is not in the store.
 	Damaged = verify.Damaged // It has another size, or other rows.
 	Unknown = verify.Unknown // Tamp neither uses the object nor will delete it.
+	// Unlisted is a live file that can be read, but that the store's listings leave out.
+	Unlisted = verify.Unlisted
 )
 
 // A Finding is one file or object that is not as it should be.
@@ -41,11 +43,11 @@ type VerifyReport struct {
 	// Read counts the files whose contents were checked too.
 	Read uint64
 
-	Missing, Damaged, Unknown uint64
+	Missing, Damaged, Unknown, Unlisted uint64
 }
 
 // Sound reports whether every file is as the catalog says. Unknown objects do no harm.
-func (r VerifyReport) Sound() bool { return r.Missing+r.Damaged == 0 }
+func (r VerifyReport) Sound() bool { return r.Missing+r.Damaged+r.Unlisted == 0 }
 
 // Verify compares the catalog with the store. It changes nothing, and may run while the cluster works.
 // An error means that the check is incomplete. A bad file is no error, so look at the report.
@@ -79,5 +81,5 @@ func (c Cluster) Verify(ctx context.Context, o VerifyOptions) (VerifyReport, err
 		config.Formats = []format.Format{sstable.Format, parquet.Strict}
 	}
 	totals, err := verify.Run(ctx, config, names, whole)
-	return VerifyReport{totals.Tables, totals.Files, totals.Bytes, totals.Read, found[Missing], found[Damaged], found[Unknown]}, err
+	return VerifyReport{totals.Tables, totals.Files, totals.Bytes, totals.Read, found[Missing], found[Damaged], found[Unknown], found[Unlisted]}, err
 }

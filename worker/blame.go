@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/freshname"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -86,8 +87,7 @@ func (t *Task) blameStore(ctx context.Context, outage *StoreDownError) error {
 
 // putProbe writes an object under the lease's prefix, where it is swept like any other orphan.
 func (t *Task) putProbe(ctx context.Context) (path string, err error) {
-	path = t.Path(probeName)
-	return path, t.store.Put(ctx, path, bytes.NewReader([]byte{probeByte}), 1)
+	return freshname.Put(ctx, t.store, t.Path(probeName), bytes.NewReader([]byte{probeByte}), 1)
 }
 
 // A refusedTableError says that the store does not serve a job, although it answers for objects outside the job's table.

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"sync/atomic"
 
+	"github.com/quarrystone/tamp/internal/freshname"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -41,7 +42,7 @@ func (t *Task) Progress() {
 	}
 }
 
-// Path returns the object key of an output. The name may have letters, digits, '.', '_' and '-'.
+// Path returns an object key under the lease's prefix, for a merger that uploads by itself. The name may have letters, digits, '.', '_' and '-'.
 func (t *Task) Path(name string) string { return t.prefix + name }
 
 // Open streams a whole input. If its bytes differ from its checksum, the last read fails with a [*BadInputError].
@@ -83,6 +84,8 @@ func (t *Task) ReaderAt(ctx context.Context, file *tampv1.File) *io.SectionReade
 
 // Upload stores an output that is already at hand. It returns a file with its path, size and checksum,
 // for the caller to complete. It fails if the body changes meanwhile.
+//
+// Commit the path that it returns. That differs from Path(name) if a first try got no answer in time.
 func (t *Task) Upload(ctx context.Context, name string, body io.ReadSeeker, size int64) (*tampv1.File, error) {
 	summed := t.newSums()
 	steady, err := newSteadyBody(body, size, &summed)
@@ -103,8 +106,7 @@ func (t *Task) put(ctx context.Context, name string, body io.ReadSeeker, size in
 	if t.store == nil {
 		return nil, errNoStore
 	}
-	path := t.Path(name)
-	err := t.store.Put(ctx, path, t.reportingProgress(body), size)
+	path, err := freshname.Put(ctx, t.store, t.Path(name), t.reportingProgress(body), size)
 	if _, own := errors.AsType[*ScratchError](err); own {
 		return nil, err
 	}

@@ -17,7 +17,7 @@ type verifyCmd struct {
 }
 
 func (*verifyCmd) Help() string {
-	return "It changes nothing, and may run while the cluster works. It fails if a file is missing or damaged; unknown objects are only named."
+	return "It changes nothing, and may run while the cluster works. It fails if a file is missing, damaged or left out of the store's listings; unknown objects are only named."
 }
 
 func (c *verifyCmd) Run(ctx context.Context, out *console) error {
@@ -38,6 +38,10 @@ func (c *verifyCmd) Run(ctx context.Context, out *console) error {
 		fmt.Fprintf(summary, "Checked the sizes of %s (%v) in %s, and the contents of %s: %s missing, %s damaged, %s unknown.\n",
 			words.Plural(r.Files, "file"), byteSize(r.Bytes), words.Plural(r.Tables, "table"), words.Count(r.Read),
 			words.Count(r.Missing), words.Count(r.Damaged), words.Count(r.Unknown))
+		if r.Unlisted > 0 && r.Missing+r.Damaged == 0 {
+			return fmt.Errorf(`the store's listings leave out %s. No row is lost, but a copy of the bucket would lack them until they are merged: see "tamp table merge"`,
+				words.Plural(r.Unlisted, "file"))
+		}
 		if !r.Sound() {
 			return errors.New(`some files cannot be read. Put sound copies back at their paths, or see "tamp table replace-file" and "tamp table remove-file"`)
 		}

@@ -123,8 +123,7 @@ func race[T any](ctx context.Context, budget *Budget, late time.Duration, send f
 
 type writesKey struct{}
 
-// AllowWrites returns a context under which writes may be copied too. The losing copy may still take effect later, so nothing
-// else may ever be written to the same names.
+// AllowWrites returns a context under which uploads may be copied too. Each copy has a name of its own: see package freshname.
 func AllowWrites(ctx context.Context) context.Context {
 	return context.WithValue(ctx, writesKey{}, true)
 }
@@ -134,9 +133,10 @@ func AllowsWrites(ctx context.Context) bool { return ctx.Value(writesKey{}) != n
 
 type limitKey struct{}
 
-// WithLimit is [AllowWrites] for requests that must not wait out a lost connection. Each is late after this long, whatever others took.
+// WithLimit is for requests that must not wait out a lost connection. A read is copied after this long, whatever others took.
+// A small write is not copied, but fails as one that is in doubt, unless the store has lately been that slow for all.
 func WithLimit(ctx context.Context, limit time.Duration) context.Context {
-	return context.WithValue(AllowWrites(ctx), limitKey{}, limit)
+	return context.WithValue(ctx, limitKey{}, limit)
 }
 
 // LimitOf returns what [WithLimit] was given, or 0.

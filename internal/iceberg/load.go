@@ -17,6 +17,7 @@ import (
 	"github.com/quarrystone/tamp/internal/iceberg/manifests"
 	"github.com/quarrystone/tamp/internal/iceberg/metadata"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
 )
 
 const (
@@ -81,7 +82,7 @@ func (s *Server) load(ctx context.Context, c *caller, found *tampv1.Table, asked
 			return nil, nil, err
 		case errors.Is(err, errChanged), errors.Is(err, manifests.ErrLost):
 			t.view, t.tags, found = nil, nil, cmp.Or(next.table, found)
-		case !errors.Is(err, client.ErrListingBroken):
+		case !errors.Is(err, client.ErrListingBroken) && !errors.Is(err, s3store.ErrInDoubt):
 			return nil, nil, err
 		}
 	}
@@ -172,8 +173,9 @@ type answer struct {
 func (t *table) answerWith(ctx context.Context, tags []metadata.Snapshot, decoy bool) ([]byte, error) {
 	v, last := t.view, &t.answers[min(len(tags), 1)]
 	if last.snapshot != v.shown || last.shape != v.shape || last.edition != v.edition || !slices.Equal(last.tags, tags) {
-		path, described := v.edition.Path(metadata.UUID(v.table)+".metadata.json"), v.describe(v.shown.Snapshot, tags)
-		if err := v.bucket.Write(ctx, path, described); err != nil {
+		described := v.describe(v.shown.Snapshot, tags)
+		path, err := v.bucket.Write(ctx, v.edition.Path(metadata.UUID(v.table)+".metadata.json"), described)
+		if err != nil {
 			return nil, err
 		}
 		*last = answer{snapshot: v.shown, shape: v.shape, edition: v.edition, tags: tags, location: v.bucket.Address(path)}

@@ -50,7 +50,7 @@ func watchStore(ctx context.Context, n *node.Node, service *api.Service) {
 	}
 }
 
-// probeWriting writes the empty claim of some shard's settled turn again, if the store has its link. No reader minds that, though it was trimmed.
+// probeWriting tries a write beside the chain of some shard, if the store has that shard's settled link and so is the cluster's own.
 func probeWriting(ctx context.Context, n *node.Node, store *s3store.Store, shards []*tampv1.ShardStatus) error {
 	i := slices.IndexFunc(shards, func(s *tampv1.ShardStatus) bool {
 		return s.GetChain().GetPhase() == chainstate.Open && s.GetChain().GetSettledLink() != ""
@@ -70,5 +70,5 @@ func probeWriting(ctx context.Context, n *node.Node, store *s3store.Store, shard
 	} else if err != nil {
 		return err
 	}
-	return folder.PutClaim(ctx, link.Claim())
+	return folder.TryWriting(ctx)
 }

@@ -65,7 +65,11 @@ with contextlib.suppress(ImportError, AttributeError):
 class Recorded:
     """Compares the bytes that it is given with a checksum of them all, or with one of the checksums of parts."""
 
-    def __init__(self, new: Callable[[], _Hash], digest: bytes, ends: list[int] | None = None) -> None:
+    def __init__(
+        self, new: Callable[[], _Hash], digest: bytes, ends: list[int] | None = None, *, may_be_whole: bool = False
+    ) -> None:
+        """may_be_whole says that the store does not tell which of the two its checksum is. Either then passes."""
+        self._whole = new() if may_be_whole else None
         self._new, self._digest, self._hash = new, digest, new()
         self._of_parts = None if ends is None else new()
         # Where the parts end that are yet to come, from the last back, but for the one that ends the object.
@@ -73,6 +77,8 @@ class Recorded:
         self._at = 0
 
     def add(self, data: bytes) -> None:
+        if self._whole:
+            self._whole.update(data)
         while self._of_parts and self._ends and (count := self._ends[-1] - self._at) <= len(data):
             self._hash.update(data[:count])
             self._of_parts.update(self._hash.digest())
@@ -82,6 +88,8 @@ class Recorded:
 
     def agrees(self) -> bool:
         """Call it once, after the last bytes."""
+        if self._whole and self._whole.digest() == self._digest:
+            return True
         if self._of_parts:
             self._of_parts.update(self._hash.digest())
         return (self._of_parts or self._hash).digest() == self._digest
@@ -197,18 +205,28 @@ def _recorded(head: Callable[..., dict[str, Any]], path: str, size: int) -> Reco
             digest = base64.b64decode(text, validate=True)
         if not digest or len(digest) != len(new().digest()):
             continue
-        if not parts and answer.get("x-amz-checksum-type", "FULL_OBJECT").upper() == "FULL_OBJECT":
+        # Garage 2.2 gives a checksum of parts with neither a type nor their number. Only the ETag has that.
+        in_etag = answer.get("etag", "").strip('"').partition("-")[2]
+        kind = answer.get("x-amz-checksum-type", "").upper()
+        either = not parts and not kind and name != "crc64nvme" and _is_count_of_parts(in_etag)
+        if either:
+            parts = in_etag
+        if not parts and kind in ("", "FULL_OBJECT"):
             return Recorded(new, digest)
-        if parts.isdecimal() and 1 <= int(parts) <= _MAX_PARTS:
+        if _is_count_of_parts(parts):
             ends = _ends_of_parts(head, int(parts))
             # A server that ignores the part's number gives the whole size for each.
-            return Recorded(new, digest, ends) if ends[-1:] == [size] else None
+            return Recorded(new, digest, ends, may_be_whole=either) if ends[-1:] == [size] else None
     if any(name.startswith("x-amz-checksum-xxhash") and value for name, value in answer.items()):
         raise Error(
             f"{path} cannot be checked for damage: it declares no checksum, and the store's is an xxhash "
             'of a kind that needs "pip install xxhash". Do that, or have a merge rewrite it'
         )
     return None
+
+
+def _is_count_of_parts(text: str) -> bool:
+    return text.isdecimal() and 1 <= int(text) <= _MAX_PARTS
 
 
 def _ends_of_parts(head: Callable[..., dict[str, Any]], count: int) -> list[int]:

@@ -1,6 +1,8 @@
 import base64
 import hashlib
 import re
+import secrets
+from collections.abc import Iterator
 from typing import Any
 from urllib.parse import urlsplit
 
@@ -24,6 +26,24 @@ def _region_of(host: str) -> str:
     return shown[1] if shown else "us-east-1"
 
 
+def _keys_like(key: str) -> Iterator[str]:
+    """Yields the key, and then others with the same lease's prefix and extension: for t/a7-0.x, t/a7-r1c9f03be-0.x."""
+    yield key
+    start = key.rfind("/") + 1
+    start = max(start, key.find("-", start) + 1)
+    while True:
+        yield f"{key[:start]}r{secrets.token_hex(4)}-{key[start:]}"
+
+
+def _trying_once(filesystem: pa.fs.FileSystem) -> pa.fs.FileSystem:
+    """Returns a twin of a program's filesystem that repeats no write under the same key, if it is pyarrow's own."""
+    if isinstance(filesystem, pa.fs.SubTreeFileSystem):
+        return pa.fs.SubTreeFileSystem(filesystem.base_path, _trying_once(filesystem.base_fs))
+    if isinstance(filesystem, pa.fs.S3FileSystem):
+        return pa.fs.S3FileSystem(**filesystem.__reduce__()[1][0], retry_strategy=retries(1))
+    return filesystem
+
+
 class Store:
     """The cluster's bucket."""
 
@@ -42,6 +62,7 @@ class Store:
         # A program may read through the first, and then nothing else repeats its requests.
         self.filesystem = self._connect(retries()) if filesystem is None else filesystem
         self._own = self._connect(retries(1)) if filesystem is None else filesystem
+        self._writing = self._own if filesystem is None else _trying_once(filesystem)
         place = {"endpoint_override": settings["endpoint"], "region": self._region}
         self.opener = Opener(self._own, self._is_given, place, given_with if self._is_given else None)
         self._encrypting: tuple[dict[str, str], Any] | None = None
@@ -59,14 +80,15 @@ class Store:
                 retry_strategy=strategy,
             )
 
-    def put(self, key: str, data: pa.Buffer) -> None:
-        """Stores an object, and checks that it is there at its size.
+    def put(self, key: str, data: pa.Buffer) -> str:
+        """Stores an object, checks that it is there at its size, and returns its key.
 
+        Each try after the first has another key, since a write that got no answer may still destroy a later one.
         Some stores and proxies answer 200 and yet keep nothing, or keep the upload's framing as part of the object.
         """
-        path = f"{self.bucket}/{key}"
         try:
-            self._upload(key, data)
+            key = self._upload(_keys_like(key), data)
+            path = f"{self.bucket}/{key}"
             stored = retried(lambda: self._own.get_file_info(path)).size
         except OSError as error:
             raise Error(
@@ -79,23 +101,24 @@ class Store:
                 f"nothing was added: the store took {len(data)} bytes as {path}, but the object {found}\n"
                 "If the store does not know checksum trailers, set AWS_REQUEST_CHECKSUM_CALCULATION=when_required"
             )
+        return key
 
-    def _upload(self, key: str, data: pa.Buffer) -> None:
+    def _upload(self, keys: Iterator[str], data: pa.Buffer) -> str:
         if self._encryption and not self._is_given:
-            self._upload_encrypted(key, data)
-        elif self._encryption and isinstance(self.filesystem, pa.fs.S3FileSystem):
+            return self._upload_encrypted(keys, data)
+        if self._encryption and isinstance(self.filesystem, pa.fs.S3FileSystem):
             raise Error(
                 f"nothing was added: the cluster asks for {self._encryption} encryption on each upload, which "
                 "pyarrow's S3FileSystem cannot request. Give Client no filesystem, or one that can, such as s3fs's"
             )
-        else:
-            retried(lambda: self._upload_plain(key, data), changes=True)
+        return retried(lambda: self._upload_plain(next(keys), data), changes=True)
 
-    def _upload_plain(self, key: str, data: pa.Buffer) -> None:
-        with self._own.open_output_stream(f"{self.bucket}/{key}", compression=None) as stream:
+    def _upload_plain(self, key: str, data: pa.Buffer) -> str:
+        with self._writing.open_output_stream(f"{self.bucket}/{key}", compression=None) as stream:
             stream.write(data)
+        return key
 
-    def _upload_encrypted(self, key: str, data: pa.Buffer) -> None:
+    def _upload_encrypted(self, keys: Iterator[str], data: pa.Buffer) -> str:
         """pyarrow's client cannot send the encryption headers."""
         from botocore.exceptions import BotoCoreError, ClientError
 
@@ -106,20 +129,22 @@ class Store:
         # Every server checks an MD5.
         md5 = base64.b64encode(hashlib.md5(data, usedforsecurity=False).digest()).decode()
 
-        def put() -> None:
+        def put() -> str:
+            key = next(keys)
             self._botocore.put_object(
                 Bucket=self.bucket, Key=key, Body=pa.BufferReader(data), ContentMD5=md5, **encryption
             )
+            return key
 
         try:
             try:
-                retried(put, changes=True)
+                return retried(put, changes=True)
             except ClientError as error:
                 if error.response["ResponseMetadata"]["HTTPStatusCode"] not in (400, 401, 403):
                     raise
                 # The keys may have expired, and only a new client reads their file again.
                 self._encrypting = None
-                retried(put, changes=True)
+                return retried(put, changes=True)
         except (BotoCoreError, ClientError) as error:
             raise OSError(error) from error
 

@@ -65,8 +65,7 @@ class Writer:
             raise BadDataError(f"the rows cannot be sorted and written as Parquet: {error}") from error
 
     def _upload(self, lease: Grant, file_name: str, part: Part) -> Message:
-        path = lease.granted["prefix"] + file_name
-        self._stores.of(lease.granted).put(path, part.data)
+        path = self._stores.of(lease.granted).put(lease.granted["prefix"] + file_name, part.data)
         if self._store_in_doubt and lease.granted.get("store_moved"):
             self._confirm_store(lease, path)
         lease.progress += 1

@@ -1,11 +1,13 @@
 """Requests to the store are repeated as Go repeats them."""
 
 import json
+import re
 from pathlib import Path
 from typing import Any
 
 import pyarrow as pa
 import pyarrow.dataset as ds
+import pyarrow.fs
 import pytest
 from test_ranges import Gateway, serving
 
@@ -24,6 +26,37 @@ def skip_body(gateway: Gateway) -> None:
     while count := int(gateway.rfile.readline(), 16):
         gateway.rfile.read(count + 2)
     gateway.rfile.readline()
+
+
+@pytest.mark.parametrize("client", ["own", "encrypting", "given"])
+@pytest.mark.parametrize("fault", ["lost", "gateway"])
+def test_an_upload_that_got_no_answer_is_repeated_under_another_key(
+    client: str, fault: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    written: list[str] = []
+
+    def put(gateway: Gateway) -> None:
+        skip_body(gateway)
+        written.append(gateway.path)
+        gateway.server.objects[gateway.path] = b"a"
+        gateway.close_connection = len(written) < 3 and fault == "lost"
+        if not gateway.close_connection:
+            gateway.send_response(504 if len(written) < 3 else 200)
+            gateway.send_header("Content-Length", "0")
+            gateway.end_headers()
+
+    monkeypatch.setattr(Gateway, "protocol_version", "HTTP/1.1")
+    monkeypatch.setattr(Gateway, "do_PUT", put, raising=False)
+    with serving() as served:
+        place = {"endpoint": f"http://127.0.0.1:{served.server_port}", "bucket": "b", "region": ""}
+        given = pa.fs.S3FileSystem(**served.filesystem.__reduce__()[1][0] | {"allow_delayed_open": True})
+        store = _store.Store(
+            place | {"encryption": "AES256" if client == "encrypting" else ""}, given if client == "given" else None
+        )
+        key = store.put("t/a7-0.parquet", pa.py_buffer(b"a"))
+    assert len(set(written)) == len(written) == 3
+    assert written[-1] == f"/b/{key}"
+    assert re.fullmatch(r"t/a7-[\w-]+0\.parquet", key)
 
 
 @pytest.mark.parametrize("call", ["read", "write", "encrypted write"])

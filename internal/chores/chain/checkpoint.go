@@ -9,11 +9,13 @@ import (
 	"io"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/core/segment"
 	"github.com/quarrystone/tamp/internal/segstore"
 	"github.com/quarrystone/tamp/internal/wire"
+	"github.com/quarrystone/tamp/s3store"
 )
 
 const (
@@ -21,6 +23,8 @@ const (
 	pieceBytes = 8 << 20
 	// So many are written, or read, at once. A leader writes beside its other work.
 	parallelPuts, parallelGets = 2, 8
+	// One try at a checkpoint gives a piece this many names.
+	pieceTries = 3
 )
 
 // A Checkpoint is what is known of one whose manifest has been written or read.
@@ -45,13 +49,16 @@ func (c Checkpoint) Bytes() int64 {
 
 // PutCheckpoint writes the state after a link's last entry, apart from the segments that the store has. Each try
 // must be given the same Upload. The manifest comes last, so a failure leaves only pieces, which trimming removes.
+//
+// A piece whose write is in doubt is written under another name. The manifest has only one, so after ErrManifestInDoubt
+// this link gets no checkpoint.
 func (f Folder) PutCheckpoint(ctx context.Context, link Link, state io.WriterTo, upload *Upload) (Checkpoint, error) {
 	if err := f.putSegments(ctx, link.Name, segment.SetOf(state), upload); err != nil {
 		return Checkpoint{}, err
 	}
 	m := &wire.Manifest{Link: string(link.Name), LinkHash: link.Hash, Segments: upload.done}
 	w := &pieceWriter{put: func(plain []byte) error {
-		piece, err := f.putPiece(ctx, link.Name.piece(len(m.Segments)+len(m.Pieces)), plain)
+		piece, err := f.putPiece(ctx, link.Name, len(m.Segments)+len(m.Pieces), plain, upload)
 		m.Pieces = append(m.Pieces, piece)
 		return err
 	}}
@@ -66,8 +73,14 @@ func (f Folder) PutCheckpoint(ctx context.Context, link Link, state io.WriterTo,
 		return Checkpoint{}, err
 	}
 	object, _ := frame(manifestMagic, header, nil)
-	return Checkpoint{m, int64(len(object))}, f.put(ctx, link.Name.checkpoint(), object)
+	if err = f.put(ctx, link.Name.checkpoint(), object); errors.Is(err, s3store.ErrInDoubt) {
+		err = fmt.Errorf("%w: %w", ErrManifestInDoubt, err)
+	}
+	return Checkpoint{m, int64(len(object))}, err
 }
+
+// ErrManifestInDoubt means that a checkpoint must not be tried again.
+var ErrManifestInDoubt = errors.New("the checkpoint is given up")
 
 // ErrUnreadableState means that a checkpoint is not worth another try.
 var ErrUnreadableState = errors.New("the state for a checkpoint cannot be read")
@@ -78,6 +91,44 @@ type Upload struct {
 	Reusable []*wire.Piece
 	// The pieces of the segments, in order. Those that the store may lack are nil.
 	done []*wire.Piece
+
+	mu sync.Mutex
+	// spent has, by number, the pieces that were written, and nil for those in doubt. spares counts the numbers given out in their place.
+	spent  map[int]*wire.Piece
+	spares int
+}
+
+// Spare numbers lie above those of any checkpoint's own pieces.
+const firstSpare = 1_000_000
+
+// numberFor returns k, or a spare number if that name is spent.
+func (u *Upload) numberFor(k int) int {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if _, spent := u.spent[k]; !spent {
+		return k
+	}
+	u.spares++
+	return firstSpare + u.spares
+}
+
+// find returns what an earlier try wrote for piece k, if that has the same hash.
+func (u *Upload) find(k int, hash []byte) *wire.Piece {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if piece := u.spent[k]; bytes.Equal(piece.GetHash(), hash) {
+		return piece
+	}
+	return nil
+}
+
+func (u *Upload) spend(k int, written *wire.Piece) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.spent == nil {
+		u.spent = map[int]*wire.Piece{}
+	}
+	u.spent[k] = written
 }
 
 func (f Folder) putSegments(ctx context.Context, link Name, set *segment.Set, u *Upload) error {
@@ -99,7 +150,7 @@ func (f Folder) putSegments(ctx context.Context, link Name, set *segment.Set, u 
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrUnreadableState, err)
 		}
-		piece, err := f.putPiece(ctx, link.piece(i), plain)
+		piece, err := f.putPiece(ctx, link, i, plain, u)
 		if err == nil {
 			piece.Segment, piece.Sum, u.done[i] = uint64(infos[i].ID), infos[i].Sum, piece
 		}
@@ -107,10 +158,26 @@ func (f Folder) putSegments(ctx context.Context, link Name, set *segment.Set, u 
 	})
 }
 
-func (f Folder) putPiece(ctx context.Context, object string, plain []byte) (*wire.Piece, error) {
+func (f Folder) putPiece(ctx context.Context, link Name, k int, plain []byte, u *Upload) (*wire.Piece, error) {
 	data := encoder().EncodeAll(plain, nil)
 	sum := sha256.Sum256(data)
-	return &wire.Piece{Object: object, Bytes: int64(len(data)), Hash: sum[:]}, f.put(ctx, object, data)
+	if piece := u.find(k, sum[:]); piece != nil {
+		return piece, nil
+	}
+	for tries := 1; ; tries++ {
+		piece := &wire.Piece{Object: link.piece(u.numberFor(k)), Bytes: int64(len(data)), Hash: sum[:]}
+		switch err := f.put(ctx, piece.Object, data); {
+		case err == nil:
+			u.spend(k, piece)
+			return piece, nil
+		case !errors.Is(err, s3store.ErrInDoubt):
+			return piece, err
+		default:
+			if u.spend(k, nil); tries == pieceTries || ctx.Err() != nil {
+				return piece, err
+			}
+		}
+	}
 }
 
 // A pieceWriter keeps its first error.

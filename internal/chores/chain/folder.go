@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/freshname"
 	"github.com/quarrystone/tamp/s3store"
 )
 
@@ -76,26 +77,28 @@ func (f Folder) PutClaim(ctx context.Context, claim Name) error {
 	return f.put(ctx, string(claim), nil)
 }
 
+// put writes an object of the chain. After an error that matches s3store.ErrInDoubt, its name must never be written again.
 func (f Folder) put(ctx context.Context, object string, data []byte) error {
-	return f.Store.Put(ctx, f.Prefix()+object, bytes.NewReader(data), int64(len(data)))
+	return f.Store.Put(freshname.Renaming(ctx), f.Prefix()+object, bytes.NewReader(data), int64(len(data)))
 }
 
 // get returns up to limit bytes of an object.
 func (f Folder) get(ctx context.Context, object string, limit int64) ([]byte, error) {
-	return read(ctx, f.Store, f.Prefix()+object, limit)
+	data, err := read(ctx, f.Store, f.Prefix()+object, limit)
+	return data, noteAbsence(object, err)
 }
 
 // getWhole returns all of an object. If it has the size that is expected, it is read without a copy.
 func (f Folder) getWhole(ctx context.Context, object string, expectedBytes int64) ([]byte, error) {
 	r, err := f.Store.Get(ctx, f.Prefix()+object, 0, math.MaxInt64)
 	if err != nil {
-		return nil, err
+		return nil, noteAbsence(object, err)
 	}
 	defer r.Close()
 	const mostExpected = 64 << 20
 	b := bytes.NewBuffer(make([]byte, 0, min(max(expectedBytes, 0), mostExpected)+bytes.MinRead))
 	_, err = b.ReadFrom(r)
-	return b.Bytes(), err
+	return b.Bytes(), noteAbsence(object, err)
 }
 
 func read(ctx context.Context, store Store, path string, limit int64) ([]byte, error) {

@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+
+	"github.com/quarrystone/tamp/internal/freshname"
+	"github.com/quarrystone/tamp/s3store"
 )
 
 // ErrRootInUse means that a root has objects that a new cluster did not put there.
@@ -28,7 +31,7 @@ func (f Founder) Reserve(ctx context.Context) error {
 	if err := f.checkAlone(ctx); err != nil {
 		return err
 	}
-	if err := f.Store.Put(ctx, f.mark(), bytes.NewReader(nil), 0); err != nil {
+	if _, err := freshname.Put(ctx, f.Store, f.mark(), bytes.NewReader(nil), 0); err != nil {
 		return err
 	}
 	return f.checkAlone(ctx)
@@ -36,7 +39,18 @@ func (f Founder) Reserve(ctx context.Context) error {
 
 // Withdraw frees the root of a cluster that was not made.
 func (f Founder) Withdraw(ctx context.Context) error {
-	return f.Store.Delete(ctx, []string{f.mark()})[f.mark()]
+	own := []string{f.mark()}
+	err := f.Store.WalkAfter(ctx, f.marks(), "", func(object s3store.Entry) {
+		if object.Path != f.mark() && f.owns(object.Path) {
+			own = append(own, object.Path)
+		}
+	})
+	return errors.Join(Delete(ctx, f.Store, own), err)
+}
+
+// owns reports whether an object is this founder's mark, from its first try at writing that or from a later one.
+func (f Founder) owns(path string) bool {
+	return strings.HasPrefix(path, f.marks()) && strings.HasSuffix(path, fmt.Sprintf("-%016x", f.Cluster))
 }
 
 func (f Founder) checkAlone(ctx context.Context) error {
@@ -52,7 +66,7 @@ func (f Founder) checkAlone(ctx context.Context) error {
 		for _, object := range page {
 			switch after = object.Path; {
 			// Some consoles make an empty object to stand for a folder.
-			case after == f.mark(), strings.HasPrefix(after, trialPrefix(f.Root)), strings.HasSuffix(after, "/"):
+			case f.owns(after), strings.HasPrefix(after, trialPrefix(f.Root)), strings.HasSuffix(after, "/"):
 			case strings.HasPrefix(after, f.marks()):
 				rival = fmt.Errorf("%w: another init has reserved it; if that has ended, and no node is in its cluster, delete the object %q", ErrRootInUse, after)
 			default:

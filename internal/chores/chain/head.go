@@ -51,13 +51,20 @@ type gap struct {
 
 // search runs find on a new listing for as long as objects go from under it.
 func (f Folder) search(ctx context.Context, find func(*search) error) (err error) {
-	for range maxSearches {
+	absent := map[string]int{}
+	for searches := 0; searches < maxSearches; searches++ {
 		s := &search{Folder: f, broken: map[Name]bool{}, manifests: map[Name]Checkpoint{}}
 		if s.Listing, err = f.list(ctx, ""); err != nil {
 			return err
 		}
+		s.setAsideTorn(absent)
 		if err = find(s); !errors.Is(err, fs.ErrNotExist) {
 			return err
+		}
+		if gone, ok := errors.AsType[*absentError](err); ok {
+			if absent[gone.object]++; absent[gone.object] == 2 && s.mayBeTorn(gone.object) {
+				searches -= 2 // The next search gets further, so any number of torn objects are passed.
+			}
 		}
 	}
 	// The cause is kept as text, so that it cannot pass for an absent chain.

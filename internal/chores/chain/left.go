@@ -2,7 +2,10 @@ package chain
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -24,7 +27,7 @@ func (f Folder) notes() string { return fmt.Sprintf("%s%d/", f.allNotes(), f.Sha
 
 // PutNote says that the chain went on at another endpoint after a link.
 func (f Folder) PutNote(ctx context.Context, link Name, endpoint string) error {
-	return f.Store.Put(ctx, f.notes()+string(link), strings.NewReader(endpoint), int64(len(endpoint)))
+	return f.putMark(ctx, f.notes()+string(link), endpoint)
 }
 
 // LeftFor returns the endpoint of the store in which the chain went on after this head, or "".
@@ -37,17 +40,22 @@ func (f Folder) LeftFor(ctx context.Context, head *Head) (string, error) {
 
 // NoteAfter returns the endpoint in the last note that names this link or a later one, or "".
 func (f Folder) NoteAfter(ctx context.Context, link Name) (string, error) {
-	var last s3store.Entry
+	var notes []s3store.Entry
 	err := f.Store.WalkAfter(ctx, f.notes(), "", func(note s3store.Entry) {
-		if name := Name(strings.TrimPrefix(note.Path, f.notes())); name.Valid() && name >= link && note.Bytes > 0 && note.Bytes <= maxNoteBytes {
-			last = note
+		if name := Name(markOf(strings.TrimPrefix(note.Path, f.notes()))); name.Valid() && name >= link && note.Bytes > 0 && note.Bytes <= maxNoteBytes {
+			notes = append(notes, note)
 		}
 	})
-	if err != nil || last.Path == "" || link == "" {
+	if err != nil || link == "" {
 		return "", err
 	}
-	endpoint, err := read(ctx, f.Store, last.Path, last.Bytes)
-	return strings.ToValidUTF8(string(endpoint), "?"), err
+	for _, note := range slices.Backward(notes) {
+		// The write of one that is listed and absent was cut off.
+		if endpoint, err := read(ctx, f.Store, note.Path, note.Bytes); !errors.Is(err, fs.ErrNotExist) {
+			return strings.ToValidUTF8(string(endpoint), "?"), err
+		}
+	}
+	return "", nil
 }
 
 // Notes returns, by shard, the last link that a note names.
@@ -55,8 +63,8 @@ func (f Folder) Notes(ctx context.Context, shards uint32) ([]Name, error) {
 	last := make([]Name, shards)
 	return last, f.Store.WalkAfter(ctx, f.allNotes(), "", func(note s3store.Entry) {
 		folder, name, _ := strings.Cut(strings.TrimPrefix(note.Path, f.allNotes()), "/")
-		if shard, err := strconv.ParseUint(folder, 10, 32); err == nil && uint32(shard) < shards && Name(name).Valid() {
-			last[shard] = Name(name)
+		if shard, err := strconv.ParseUint(folder, 10, 32); err == nil && uint32(shard) < shards && Name(markOf(name)).Valid() {
+			last[shard] = Name(markOf(name))
 		}
 	})
 }

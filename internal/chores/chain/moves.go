@@ -19,13 +19,13 @@ func (f Folder) moves() string { return fmt.Sprintf("%s%016x/moves/", Prefix(f.R
 
 // AnnounceMove says that the cluster is about to move to this store.
 func (f Folder) AnnounceMove(ctx context.Context, revision uint64) error {
-	return f.Store.Put(ctx, fmt.Sprint(f.moves(), revision), strings.NewReader(""), 0)
+	return f.putMark(ctx, fmt.Sprint(f.moves(), revision), "")
 }
 
 // LastMove returns the highest revision that was announced, or 0.
 func (f Folder) LastMove(ctx context.Context) (last uint64, err error) {
 	err = f.Store.WalkAfter(ctx, f.moves(), "", func(move s3store.Entry) {
-		if revision, err := strconv.ParseUint(strings.TrimPrefix(move.Path, f.moves()), 10, 64); err == nil {
+		if revision, err := strconv.ParseUint(markOf(strings.TrimPrefix(move.Path, f.moves())), 10, 64); err == nil {
 			last = max(last, revision)
 		}
 	})

@@ -24,6 +24,9 @@ const (
 	rollCallBatch = 50_000
 	// A folder with so many of a batch's files is a crowd.
 	minCrowd = 100
+	// If the crowds' listings lack more files than this, they are believed. The store is then an unfinished copy, which a
+	// move looks at again and again, and to ask for millions of files by name would take hours each time.
+	maxUnlisted = 10_000
 )
 
 type rollCall struct {
@@ -44,6 +47,7 @@ type crowd struct {
 }
 
 // RollCall looks for any number of files. Those that the store lacks, or has at another size, are unticked in the result.
+// It may read files twice.
 func RollCall(ctx context.Context, env chores.Env, store Lister, files iter.Seq2[string, uint64]) (*fileset.Set, error) {
 	r := &rollCall{env: env, store: store, files: &fileset.Set{}, crowds: map[string]*crowd{}}
 	batch := map[string]uint64{}
@@ -64,7 +68,26 @@ func RollCall(ctx context.Context, env chores.Env, store Lister, files iter.Seq2
 	if err := r.lookFor(ctx, batch); err != nil {
 		return nil, err
 	}
-	return r.files, r.listCrowds(ctx)
+	if err := r.listCrowds(ctx); err != nil {
+		return nil, err
+	}
+	return r.files, r.confirmCrowds(ctx, files)
+}
+
+// confirmCrowds asks by name for the files that a crowd's listing did not show.
+func (r *rollCall) confirmCrowds(ctx context.Context, files iter.Seq2[string, uint64]) error {
+	if len(r.crowds) == 0 {
+		return nil
+	}
+	var unlisted []string
+	for file := range r.files.Unticked(files) {
+		if folder, _ := path.Split(file); r.crowds[folder] != nil {
+			if unlisted = append(unlisted, file); len(unlisted) > maxUnlisted {
+				return nil
+			}
+		}
+	}
+	return askByName(ctx, r.env, r.store, unlisted, func(file string, size int64) { r.files.Tick(file, uint64(size)) })
 }
 
 func (r *rollCall) joinsCrowd(file string, bytes uint64) bool {

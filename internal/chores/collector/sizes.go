@@ -42,7 +42,7 @@ func Missing(ctx context.Context, env chores.Env, store Lister, sizes map[string
 }
 
 // Sizes returns the size of each of these objects that the store has. Where they lie together, it takes a request
-// for each thousand.
+// for each thousand. An object that no listing shows is asked for by name, since a store can serve one that it does not list.
 func Sizes(ctx context.Context, env chores.Env, store Lister, paths []string) (map[string]int64, error) {
 	byFolder := map[string][]string{}
 	for _, file := range paths {
@@ -53,13 +53,13 @@ func Sizes(ctx context.Context, env chores.Env, store Lister, paths []string) (m
 		mu     sync.Mutex
 		stored = map[string]int64{}
 	)
-	checks, ctx := errgroup.WithContext(ctx)
+	checks, listing := errgroup.WithContext(ctx)
 	checks.SetLimit(env.Parallel(parallelChecks))
 	for _, folder := range slices.Sorted(maps.Keys(byFolder)) {
 		slices.Sort(byFolder[folder])
 		for files := range slices.Chunk(byFolder[folder], filesPerListing) {
 			checks.Go(func() error {
-				found, err := sizesOf(ctx, store, folder, files)
+				found, err := listedSizes(listing, store, folder, files)
 				mu.Lock()
 				defer mu.Unlock()
 				maps.Copy(stored, found)
@@ -67,12 +67,40 @@ func Sizes(ctx context.Context, env chores.Env, store Lister, paths []string) (m
 			})
 		}
 	}
-	err := checks.Wait()
-	return stored, err
+	if err := checks.Wait(); err != nil {
+		return stored, err
+	}
+	unlisted := slices.DeleteFunc(slices.Sorted(slices.Values(paths)), func(file string) bool { _, found := stored[file]; return found })
+	return stored, askByName(ctx, env, store, unlisted, func(file string, size int64) { stored[file] = size })
 }
 
-// sizesOf looks up some files of one folder, which are in order.
-func sizesOf(ctx context.Context, store Lister, folder string, files []string) (map[string]int64, error) {
+// askByName calls found, for one file at a time, with each that the store has.
+func askByName(ctx context.Context, env chores.Env, store Lister, files []string, found func(file string, size int64)) error {
+	var mu sync.Mutex
+	checks, ctx := errgroup.WithContext(ctx)
+	checks.SetLimit(env.Parallel(parallelChecks))
+	for _, file := range files {
+		checks.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			size, err := store.Stat(ctx, file)
+			if errors.Is(err, fs.ErrNotExist) {
+				return nil
+			}
+			if err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				found(file, size)
+			}
+			return err
+		})
+	}
+	return checks.Wait()
+}
+
+// listedSizes looks up some files of one folder, which are in order, as far as listings pay.
+func listedSizes(ctx context.Context, store Lister, folder string, files []string) (map[string]int64, error) {
 	stored := make(map[string]int64, len(files))
 	for len(files) > maxSingleChecks {
 		// Each page starts just before the next file, so other objects in the folder cost few requests.
@@ -99,14 +127,6 @@ func sizesOf(ctx context.Context, store Lister, folder string, files []string) (
 			break
 		}
 		files = files[passed:]
-	}
-	for _, file := range files {
-		size, err := store.Stat(ctx, file)
-		if err == nil {
-			stored[file] = size
-		} else if !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
-		}
 	}
 	return stored, nil
 }

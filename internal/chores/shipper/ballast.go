@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
+	"strings"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/chores/chain"
@@ -39,8 +39,19 @@ func (b *ballast) fit(v view, linkBytes int64) {
 	}
 }
 
+// ballastPath starts the path of each of the shard's ballasts. Each write adds a random ending, which level 4 did not.
 func (at site) ballastPath() string {
 	return fmt.Sprintf("%s%016x/ballast/%d", chain.Prefix(at.Root), at.ID, at.Shard)
+}
+
+// listBallast returns the paths of the shard's ballasts, and the size of the largest.
+func (at site) listBallast(ctx context.Context) (paths []string, size int64, err error) {
+	err = at.store.WalkAfter(ctx, at.ballastPath(), "", func(object s3store.Entry) {
+		if object.Path == at.ballastPath() || strings.HasPrefix(object.Path, at.ballastPath()+".") {
+			paths, size = append(paths, object.Path), max(size, object.Bytes)
+		}
+	})
+	return paths, size, err
 }
 
 // makeRoom follows a write that the store refused for lack of room.
@@ -53,7 +64,11 @@ func (s *Shipper) makeRoom(ctx context.Context, v view) error {
 		return err
 	}
 	s.ballast.size, s.ballast.triedAt = 0, s.env.Now()
-	return at.store.Delete(ctx, []string{at.ballastPath()})[at.ballastPath()]
+	paths, _, err := at.listBallast(ctx)
+	if err != nil {
+		return err
+	}
+	return chain.Delete(ctx, at.store, paths)
 }
 
 // keepBallast writes the ballast if it is missing or too small.
@@ -63,17 +78,20 @@ func (s *Shipper) keepBallast(ctx context.Context, v view, at site) error {
 		return nil
 	}
 	b.triedAt = s.env.Now()
-	size, err := at.store.Stat(ctx, at.ballastPath())
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	earlier, size, err := at.listBallast(ctx)
+	if err != nil {
 		return err
 	}
-	if err != nil || size < b.wanted || v.GetFull() {
-		if err := at.store.Put(ctx, at.ballastPath(), io.NewSectionReader(newNoise(uint64(s.id)), 0, b.wanted), b.wanted); errors.Is(err, s3store.ErrFull) {
+	if size < b.wanted || v.GetFull() {
+		path := fmt.Sprintf("%s.%016x", at.ballastPath(), s.env.Uint64())
+		if err := at.store.Put(ctx, path, io.NewSectionReader(newNoise(uint64(s.id)), 0, b.wanted), b.wanted); errors.Is(err, s3store.ErrFull) {
 			return nil // The room that there is serves the next link.
 		} else if err != nil {
 			return err
 		}
-		size = b.wanted
+		if size = b.wanted; len(earlier) > 0 {
+			at.store.Delete(ctx, earlier) // One that stays is only more ballast.
+		}
 	}
 	if b.size = size; v.GetFull() {
 		_, err = s.logStep(ctx, v, &wire.ChainStep{Step: &wire.ChainStep_Full{Full: false}})

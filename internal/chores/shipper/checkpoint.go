@@ -100,7 +100,7 @@ func (s *Shipper) saveCheckpoint(ctx context.Context) (time.Duration, error) {
 		return checkpointRest, err
 	}
 	checkpoint, err := at.PutCheckpoint(ctx, f.link, f.state, f.upload)
-	if errors.Is(err, chain.ErrUnreadableState) {
+	if errors.Is(err, chain.ErrUnreadableState) || errors.Is(err, chain.ErrManifestInDoubt) {
 		s.unsaved.CompareAndSwap(f, nil)
 	}
 	if err != nil {

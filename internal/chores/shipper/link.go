@@ -12,10 +12,11 @@ import (
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/core/outbox"
 	"github.com/quarrystone/tamp/internal/wire"
+	"github.com/quarrystone/tamp/s3store"
 )
 
-// A draft is a link that is named, and is not yet whole in the store. A retry writes the same bytes, so it does not
-// matter which try lands.
+// A draft is a link that is named, and is not yet whole in the store. It is tried again only if the store refused it.
+// A write that is in doubt ends the turn, just as a crash of the leader would, so that no second write races with it.
 type draft struct {
 	name    chain.Name
 	count   uint64
@@ -127,7 +128,9 @@ func (s *Shipper) send(ctx context.Context, v view, at site) error {
 	d := s.draft
 	if d.link.Name == "" {
 		link, err := at.PutLink(ctx, d.name, d.parent, d.header, d.entries)
-		if err != nil {
+		if errors.Is(err, s3store.ErrInDoubt) {
+			return s.giveUpDraft(err)
+		} else if err != nil {
 			return s.lookAfter(ctx, at, err)
 		}
 		d.link, d.entries = link, nil
@@ -149,6 +152,8 @@ func (s *Shipper) send(ctx context.Context, v view, at site) error {
 		if first, err = at.PutCheckpoint(ctx, d.link, d.state, d.upload); errors.Is(err, chain.ErrUnreadableState) {
 			s.endTurn()
 			return err
+		} else if errors.Is(err, chain.ErrManifestInDoubt) {
+			return s.giveUpDraft(err)
 		} else if err != nil {
 			return s.lookAfter(ctx, at, err)
 		}
@@ -168,8 +173,17 @@ func (s *Shipper) send(ctx context.Context, v view, at site) error {
 	if s.draft = nil; d.state != nil {
 		s.rotten.Store(false)
 	}
+	s.start.linkInDoubt = nil
 	s.ballast.fit(v, d.link.Bytes)
 	return s.settle(ctx, v, at)
+}
+
+// giveUpDraft follows a write that is in doubt. The next turn has other names, and its first link has the same entries, unless
+// the store shows by then that this one has landed.
+func (s *Shipper) giveUpDraft(cause error) error {
+	s.endTurn()
+	s.start.linkInDoubt = cause
+	return cause
 }
 
 // lookAfter follows a write that failed. A store that takes none may still show that the turn is over.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 
 	"github.com/quarrystone/tamp/internal/chores/chain"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
@@ -21,7 +22,7 @@ func (s *Shipper) heedSeals(ctx context.Context, v view, at site, listing *chain
 			continue
 		}
 		header, err := at.Header(ctx, name)
-		if _, isDamage := errors.AsType[*chain.Fault](err); isDamage || err == nil && header.GetSealedFor() == nil {
+		if _, isDamage := errors.AsType[*chain.Fault](err); isDamage || errors.Is(err, fs.ErrNotExist) || err == nil && header.GetSealedFor() == nil {
 			continue
 		}
 		if err == nil {

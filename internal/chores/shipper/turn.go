@@ -11,6 +11,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
 )
 
 const (
@@ -69,6 +70,10 @@ type start struct {
 	reading time.Duration
 	// The head of shard 0 when another shard began to watch it.
 	first *chain.Head
+	// The last claim whose write got no answer.
+	claimInDoubt chain.Name
+	// Why the last turn was given up, until a link has been written since.
+	linkInDoubt error
 }
 
 var errNewTenure = waiting{"the shard has just begun an epoch or changed its phase", poll}
@@ -127,7 +132,8 @@ func (s *Shipper) beginTurn(ctx context.Context, tenure uint64) error {
 	}
 	s.turn.Store(t)
 	s.ballast, s.lookedAt = ballast{}, s.env.Now()
-	return nil
+	// A store may answer claims and no link. Status must then go on showing that, and the turns must not follow each other at full speed.
+	return s.start.linkInDoubt
 }
 
 // claim writes one that is above the head and the log. Any time may have passed since the head was read, in some term.
@@ -139,8 +145,12 @@ func (s *Shipper) claim(ctx context.Context, term uint64, at site, head *chain.H
 	if v.term != term {
 		return "", errTurnOver
 	}
-	claim := chain.Claim(max(head.Last.Turn(), chain.Name(v.LastNamed()).Turn())+1, s.env.Uint64())
-	return claim, at.PutClaim(ctx, claim)
+	// An earlier claim of this replica's may still be on its way, and must not overtake this one.
+	claim := chain.Claim(max(head.Last.Turn(), chain.Name(v.LastNamed()).Turn(), s.start.claimInDoubt.Turn())+1, s.env.Uint64())
+	if err = at.PutClaim(ctx, claim); errors.Is(err, s3store.ErrInDoubt) {
+		s.start.claimInDoubt = claim
+	}
+	return claim, err
 }
 
 // readOwnHead fails unless the head is in the shard's past. It logs the news that it is not, that it is again, or that links have gone.

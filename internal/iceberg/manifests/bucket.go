@@ -8,6 +8,7 @@ import (
 	"io"
 	"sync"
 
+	"github.com/quarrystone/tamp/internal/freshname"
 	"github.com/quarrystone/tamp/internal/iceberg/avro"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
@@ -32,9 +33,9 @@ type Bucket struct {
 // Address returns the name by which engines know an object.
 func (b Bucket) Address(path string) string { return "s3://" + b.Location.GetBucket() + "/" + path }
 
-// Write stores an object.
-func (b Bucket) Write(ctx context.Context, path string, data []byte) error {
-	return b.Put(ctx, path, bytes.NewReader(data), int64(len(data)))
+// Write stores an object, and returns its path. That is another in the same folder if the first try gets no answer.
+func (b Bucket) Write(ctx context.Context, path string, data []byte) (string, error) {
+	return freshname.Put(ctx, b.Store, path, bytes.NewReader(data), int64(len(data)))
 }
 
 // Read returns an Avro file. It asks for the size if that is 0.

@@ -4,6 +4,7 @@
 package manifests
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/quarrystone/tamp/internal/freshname"
 	"github.com/quarrystone/tamp/internal/iceberg/avro"
 	"github.com/quarrystone/tamp/internal/iceberg/metadata"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -140,8 +142,12 @@ func (b *Builder) write(spec metadata.Spec, batch int64, entries []entry) error 
 		return b.ctx.Err()
 	}
 	file := encodeManifest(maps.Clone(b.headers[spec]()), entries)
+	path, err := b.bucket.Write(b.ctx, b.edition.Path("m.avro"), file)
+	if err != nil {
+		return err
+	}
 	m := &manifest{
-		path: b.edition.Path("m.avro"), size: int64(len(file)), files: int64(len(entries)),
+		path: path, size: int64(len(file)), files: int64(len(entries)),
 		spec: spec, box: boxOf(entries, b.compare), batch: batch, sharedUntil: b.edition.sharedUntil(),
 	}
 	for i := range entries {
@@ -150,7 +156,7 @@ func (b *Builder) write(spec metadata.Spec, batch int64, entries []entry) error 
 	m.record, m.extent = b.listRecord(m), b.Extent(m.leastPartition, m.mostPartition, m.leastWindow, m.lastSecond)
 	b.keep(m)
 	b.bucket.Cache.put(m.path, file)
-	return b.bucket.Write(b.ctx, m.path, file)
+	return nil
 }
 
 func (b *Builder) keep(m *manifest) {
@@ -183,7 +189,9 @@ func (b *Builder) Finish(ctx context.Context, base *Snapshot, asked time.Time) (
 			s.SharedUntil = m.sharedUntil
 		}
 	}
-	return s, b.bucket.Write(ctx, s.ListPath, b.encodeList(s.manifests))
+	// The list's name follows from the snapshot's id. So if its write is in doubt, the caller builds another snapshot.
+	list := b.encodeList(s.manifests)
+	return s, b.bucket.Put(freshname.Renaming(ctx), s.ListPath, bytes.NewReader(list), int64(len(list)))
 }
 
 // carryOver keeps the manifests that it can. The rest lose their replaced files, and are written again or pooled.

@@ -22,6 +22,9 @@ import (
 // A call waits this long for the store before it tells its client to try another node.
 const storeTimeout = 10 * time.Second
 
+// Init's check of the store outlasts the retries of one refused request, so that it can name the refusal.
+const contractTimeout, contractTries = 9 * time.Second, 3
+
 // OpenStore returns this node's one client of the store.
 func (s *Service) OpenStore(config *tampv1.Store) (*s3store.Store, error) {
 	return s.store.Open(config)
@@ -47,7 +50,7 @@ func (s *Service) storeTime(ctx context.Context) (time.Time, error) {
 	return now, statusOfFault(err)
 }
 
-// checkContract refuses a new cluster a store that gives wrong answers. One that gives none passes, since a cluster starts without its store.
+// checkContract refuses a new cluster a store that gives wrong answers, refuses a request, or does not answer.
 func (s *Service) checkContract(ctx context.Context, settings *tampv1.Settings) error {
 	if settings.GetStore().GetEndpoint() == "" || s.node.Genesis() != nil {
 		return nil
@@ -56,12 +59,21 @@ func (s *Service) checkContract(ctx context.Context, settings *tampv1.Settings) 
 	if err != nil {
 		return badRequest(err)
 	}
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout/2)
+	ctx, cancel := context.WithTimeout(ctx, contractTimeout)
 	defer cancel()
-	if err := chain.CheckContract(ctx, chores.Machine{}, store, cmp.Or(settings.GetRoot(), "tamp")); errors.Is(err, chain.ErrContract) {
+	err = s3store.ErrInDoubt
+	// Each try has a folder of its own.
+	for tries := 0; tries < contractTries && errors.Is(err, s3store.ErrInDoubt); tries++ {
+		err = chain.CheckContract(ctx, chores.Machine{}, store, cmp.Or(settings.GetRoot(), "tamp"))
+	}
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, chain.ErrContract):
 		return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, err.Error())
 	}
-	return nil
+	return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the check of the store failed: "+err.Error()+
+		". The store must be up, the bucket must exist, and each node's keys must be allowed to write, read, list and delete under the root")
 }
 
 // FindObject implements tampv1.TampServer.

@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"math"
@@ -24,8 +25,6 @@ import (
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format"
-	"github.com/quarrystone/tamp/internal/chores"
-	"github.com/quarrystone/tamp/internal/chores/collector"
 	"github.com/quarrystone/tamp/internal/core/fileset"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -46,6 +45,8 @@ const (
 	Missing = "missing"
 	Damaged = "damaged"
 	Unknown = "unknown"
+	// Unlisted is a live file that is sound, but that the store's listings leave out.
+	Unlisted = "unlisted"
 )
 
 // A Finding is one file or object that is not as it should be.
@@ -186,8 +187,7 @@ func (v *verifier) list(ctx context.Context, name string, files *spool, wanted f
 	return table, cmp.Or(context.Cause(ctx), err)
 }
 
-// searchFolders lists the folders of a table's own files. It ticks the files that it sees at their sizes,
-// which spares a request for each.
+// searchFolders lists the folders of a table's own files. It ticks the files that it sees at their sizes.
 func (v *verifier) searchFolders(ctx context.Context, table string, files *spool) (*fileset.Set, error) {
 	folders, live := map[string]bool{}, &fileset.Set{}
 	for p, bytes := range files.sizes {
@@ -283,71 +283,89 @@ func (v *verifier) reportIfUnknown(ctx context.Context, table string, id uint64,
 	return err
 }
 
-// checkSizes returns, by path, the files that the store lacks or has at another size.
+// checkSizes returns, by path, the files that the store does not give at their sizes, or gives and does not list.
+// A listing alone would not do: a store may list an object that it can no longer read.
 func (v *verifier) checkSizes(ctx context.Context, table string, files *spool) (map[string]Finding, error) {
-	live, err := v.searchFolders(ctx, table, files)
-	if err == nil {
-		// Those that no listing has shown yet were imported, or are amiss.
-		live, err = collector.RollCall(ctx, chores.Machine{}, v.Store, live.Unticked(files.sizes))
-	}
-	findings := map[string]Finding{}
-	if err != nil || live.AllTicked() {
-		return findings, err
-	}
-	amiss := maps.Collect(live.Unticked(files.sizes))
-	stored, err := collector.Sizes(ctx, chores.Machine{}, v.Store, slices.Collect(maps.Keys(amiss)))
+	listed, err := v.searchFolders(ctx, table, files)
 	if err != nil {
 		return nil, err
 	}
-	for f := range files.files {
-		p := f.GetPath()
-		_, suspect := amiss[p]
-		switch size, found := stored[p]; {
-		case !suspect:
-		case !found:
-			findings[p] = Finding{Missing, table, p, fmt.Sprintf("rows: %d", f.GetRows())}
-		case uint64(size) != f.GetBytes():
-			findings[p] = Finding{Damaged, table, p, fmt.Sprintf("it has %d bytes, not %d", size, f.GetBytes())}
+	unlisted := map[string]bool{}
+	for p := range listed.Unticked(files.sizes) {
+		if strings.HasPrefix(p, v.Root+"/") {
+			unlisted[p] = true
 		}
 	}
-	return findings, nil
+	findings := map[string]Finding{}
+	return findings, v.checkEach(ctx, files, findings, func(ctx context.Context, f *tampv1.File) (*Finding, error) {
+		p := f.GetPath()
+		size, err := v.readSize(ctx, f)
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
+			return &Finding{Missing, table, p, fmt.Sprintf("rows: %d", f.GetRows())}, nil
+		case err != nil:
+			return nil, err
+		case uint64(size) != f.GetBytes():
+			return &Finding{Damaged, table, p, fmt.Sprintf("it has %d bytes, not %d", size, f.GetBytes())}, nil
+		case unlisted[p]:
+			return &Finding{Unlisted, table, p, "it can be read, but the store's listings leave it out, and so would a copy of the bucket"}, nil
+		}
+		return nil, nil
+	})
 }
 
-// checkContents reads the files that are not yet suspect, and adds those that are damaged.
+// readSize returns the size of a file's object. If that is right it takes one request, which reads the last byte.
+func (v *verifier) readSize(ctx context.Context, f *tampv1.File) (int64, error) {
+	want := int64(f.GetBytes())
+	if want > 0 {
+		body, err := v.Store.Get(ctx, f.GetPath(), want-1, 2)
+		if err != nil {
+			return 0, err
+		}
+		defer body.Close()
+		if n, err := io.Copy(io.Discard, body); err != nil || n == 1 {
+			return want, err
+		}
+	}
+	return v.Store.Stat(ctx, f.GetPath())
+}
+
+// checkContents reads the files that are not yet known to be lost, and adds those that are damaged.
 func (v *verifier) checkContents(ctx context.Context, spec *tampv1.TableSpec, f format.Format, files *spool, suspects map[string]Finding) error {
+	return v.checkEach(ctx, files, suspects, func(ctx context.Context, file *tampv1.File) (*Finding, error) {
+		err := Contents(ctx, v.Store, f, spec, file)
+		if bad, ok := errors.AsType[*worker.BadInputError](err); ok {
+			return &Finding{Damaged, spec.GetName(), file.GetPath(), bad.Err.Error()}, nil
+		}
+		return nil, err
+	})
+}
+
+// checkEach checks the files that are not yet known to be missing or damaged, a batch at a time, and adds what it finds to suspects.
+func (v *verifier) checkEach(ctx context.Context, files *spool, suspects map[string]Finding, check func(context.Context, *tampv1.File) (*Finding, error)) error {
 	batch := map[string]*tampv1.File{}
-	read := func() error {
-		damaged, err := v.readFiles(ctx, spec, f, batch)
-		for _, finding := range damaged {
+	flush := func() error {
+		found, err := v.each(ctx, slices.Collect(maps.Keys(batch)), func(ctx context.Context, p string) (*Finding, error) { return check(ctx, batch[p]) })
+		for _, finding := range found {
 			suspects[finding.Path] = finding
 		}
 		clear(batch)
 		return err
 	}
 	for file := range files.files {
-		if _, suspect := suspects[file.GetPath()]; !suspect {
+		if known, suspect := suspects[file.GetPath()]; !suspect || known.Kind == Unlisted {
 			batch[file.GetPath()] = file
 		}
 		if len(batch) == readAtOnce {
-			if err := read(); err != nil {
+			if err := flush(); err != nil {
 				return err
 			}
 		}
 	}
-	return read()
+	return flush()
 }
 
 func byPath(a, b Finding) int { return strings.Compare(a.Path, b.Path) }
-
-func (v *verifier) readFiles(ctx context.Context, spec *tampv1.TableSpec, f format.Format, files map[string]*tampv1.File) ([]Finding, error) {
-	return v.each(ctx, slices.Collect(maps.Keys(files)), func(ctx context.Context, p string) (*Finding, error) {
-		err := Contents(ctx, v.Store, f, spec, files[p])
-		if bad, ok := errors.AsType[*worker.BadInputError](err); ok {
-			return &Finding{Damaged, spec.GetName(), p, bad.Err.Error()}, nil
-		}
-		return nil, err
-	})
-}
 
 // Contents reads a file and checks its order, key range, row count and digest. Damage gives a [worker.BadInputError].
 func Contents(ctx context.Context, store worker.Store, f format.Format, spec *tampv1.TableSpec, file *tampv1.File) error {

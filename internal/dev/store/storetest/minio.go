@@ -2,6 +2,7 @@ package storetest
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/exec"
 	"testing"
@@ -24,15 +25,29 @@ func StartMinIO(t testing.TB) *Server {
 // StartMinIOIn is StartMinIO on dir.
 func StartMinIOIn(t testing.TB, dir string) *Server {
 	t.Helper()
+	return startMinIO(t, dir, dir)
+}
+
+// StartErasureCodedMinIO is StartMinIO on so many drives, of which there must be at least four. Unlike one drive, these
+// do not replace an object at one instant.
+func StartErasureCodedMinIO(t testing.TB, drives int) *Server {
+	t.Helper()
+	dir := t.TempDir()
+	return startMinIO(t, dir, fmt.Sprintf("%s/drive{1...%d}", dir, drives))
+}
+
+func startMinIO(t testing.TB, dir, drives string) *Server {
+	t.Helper()
 	address, held, err := port.Hold(0)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer held.Close()
 	s := &Server{Dir: dir, Store: &tampv1.Store{Endpoint: "http://" + address, Region: store.Region, Bucket: Bucket}}
-	s.cmd = exec.CommandContext(context.Background(), "minio", "server", "--quiet", "--certs-dir", t.TempDir(), "--address", address, s.Dir)
+	s.cmd = exec.CommandContext(context.Background(), "minio", "server", "--quiet", "--certs-dir", t.TempDir(), "--address", address, drives)
 	s.cmd.Env = append(os.Environ(), "MINIO_ROOT_USER="+AccessKey, "MINIO_ROOT_PASSWORD="+SecretKey,
-		"MINIO_UPDATE=off", "MINIO_BROWSER=off", "MINIO_CALLHOME_ENABLE=off")
+		"MINIO_UPDATE=off", "MINIO_BROWSER=off", "MINIO_CALLHOME_ENABLE=off",
+		"MINIO_CI_CD=1") // That lets the drives be folders of the root disk.
 	if err := s.cmd.Start(); err != nil {
 		t.Fatalf("starting MinIO: %v; install minio-server from conda-forge and put it on PATH", err)
 	}

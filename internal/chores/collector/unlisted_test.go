@@ -1,0 +1,36 @@
+package collector
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/s3store"
+)
+
+// hiding serves an object, and lists another in its place so that its pages stay full.
+type hiding struct {
+	Lister
+	hidden string
+}
+
+func (h hiding) List(ctx context.Context, prefix, after string) ([]s3store.Entry, error) {
+	page, err := h.Lister.List(ctx, prefix, after)
+	if i := slices.IndexFunc(page, func(e s3store.Entry) bool { return e.Path == h.hidden }); i >= 0 {
+		page[i].Path += "-other"
+	}
+	return page, err
+}
+
+func TestAFileThatNoListingShowsIsAskedForBeforeItIsCalledMissing(t *testing.T) {
+	for _, files := range []int{rollCallBatch / 5, 2 * rollCallBatch} {
+		l := newLargeTable(files, 0)
+		want := map[string]uint64{l.lose(20): 100}
+		found, err := RollCall(t.Context(), chores.Machine{}, hiding{l.store, l.store.path(500)}, l.catalog.LiveSizes)
+		if got := maps.Collect(found.Unticked(l.catalog.LiveSizes)); err != nil || !maps.Equal(got, want) {
+			t.Errorf("of %d files it lacks %v, not %v: %v", files, got, want, err)
+		}
+	}
+}
