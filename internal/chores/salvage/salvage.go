@@ -7,6 +7,7 @@ package salvage
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -17,8 +18,10 @@ import (
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/collector"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/freshname"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
 )
 
 const (
@@ -281,12 +284,14 @@ func (l *list) salvageOrGiveUp(ctx context.Context, in *wire.Ingest) error {
 
 func (l *list) salvage(ctx context.Context, in *wire.Ingest) error {
 	var verdict *tampv1.Verdict
-	for range leaseTries {
+	for try := 1; try <= leaseTries; try++ {
 		begun, err := l.step(ctx, wire.SalvageStep_KIND_BEGIN, in.GetId(), nil)
 		if err != nil || begun.GetLease() == nil {
 			return err
 		}
-		if err := l.copyUploads(ctx, in, begun); err != nil {
+		if err := l.copyUploads(ctx, in, begun); errors.Is(err, s3store.ErrInDoubt) && try < leaseTries {
+			continue // The next lease has other names, and this one's copies are swept once it has run out.
+		} else if err != nil {
 			return Refusal(fmt.Sprintf("the salvage of table %q is unfinished; repeat it once this is put right: %v", l.did.Table, err))
 		}
 		ended, err := l.step(ctx, wire.SalvageStep_KIND_COMMIT, in.GetId(), begun.GetLease().GetToken())
@@ -311,7 +316,7 @@ func (l *list) copyUploads(ctx context.Context, in *wire.Ingest, begun *wire.Out
 	sizes := maps.Collect(catalog.EachUpload(in))
 	names := slices.Sorted(maps.Keys(sizes))
 	return l.each(ctx, len(names), parallelCopies, func(ctx context.Context, i int) error {
-		return store.Copy(ctx, catalog.PathOf(begun.GetRoot(), in, names[i]), catalog.PathOf(begun.GetRoot(), to, names[i]), int64(sizes[names[i]]))
+		return store.Copy(freshname.Renaming(ctx), catalog.PathOf(begun.GetRoot(), in, names[i]), catalog.PathOf(begun.GetRoot(), to, names[i]), int64(sizes[names[i]]))
 	})
 }
 

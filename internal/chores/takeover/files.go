@@ -49,10 +49,13 @@ func (p place) rollCall(ctx context.Context, progress *Progress, images iter.Seq
 		store = watchedLister{store, progress}
 	}
 	files, err := collector.RollCall(ctx, p.Env, store, func(yield func(string, uint64) bool) {
+		// A roll call may read some of the files a second time.
+		var counted uint64
 		filesOf(images, (*catalog.Image).NeededFiles)(func(path string, bytes uint64) bool {
-			check.Files++
+			counted++
 			return progress.hasSeen(path, bytes) || yield(path, bytes)
 		})
+		check.Files = max(check.Files, counted)
 	})
 	if err != nil {
 		return nil, nil, p.cannotRead(err)
