@@ -88,7 +88,7 @@ func (c *initCmd) Run(ctx context.Context, out *console) error {
 	} else if err := awaitListeners(ctx, cl, nodes); err != nil {
 		return err
 	}
-	genesis, err := cl.Init(ctx, options)
+	genesis, err := explainingTheWait(ctx, out, cl, nodes[0], func() (*tampv1.Genesis, error) { return cl.Init(ctx, options) })
 	if err != nil {
 		return err
 	}

@@ -51,7 +51,7 @@ func (c *overrideCmd) Run(ctx context.Context, out *console) error {
 			c.Address, recovery)
 	}
 	req := &tampv1.OverrideRequest{MovedTo: c.MovedTo, OldStoreGone: c.OldStoreGone, AllowMissing: c.AllowMissing, GiveUpCommits: c.GiveUpCommits}
-	if _, err := cl.OverrideWith(ctx, c.Address, req); err != nil {
+	if _, err := explainingTheWait(ctx, out, cl, c.Address, func() (*tampv1.NodeStatus, error) { return cl.OverrideWith(ctx, c.Address, req) }); err != nil {
 		return err
 	}
 	fmt.Fprintf(out.stdout, "Node %s goes on with the disks that there are. Follow it with \"tamp status\".\n", words.Printable(c.Address))

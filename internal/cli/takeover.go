@@ -59,7 +59,7 @@ func (c *takeoverCmd) Run(ctx context.Context, out *console) error {
 	defer cancel()
 	req := c.request()
 	req.Last = c.Last
-	report, err := cl.Takeover(ctx, req, out.sayWaiting)
+	report, err := explainingTheWait(ctx, out, cl, nodes[0], func() (*tampv1.TakeoverReport, error) { return cl.Takeover(ctx, req, out.sayWaiting) })
 	if errors.Is(err, client.ErrTakeoverUnheard) {
 		return fmt.Errorf(`%w. See "tamp status" and "tamp credential list". If it did: %s`, err, afterTakeover)
 	} else if err != nil {
@@ -88,6 +88,8 @@ func (c *takeoverCmd) Run(ctx context.Context, out *console) error {
 }
 
 func (out *console) sayWaiting(reason string) {
+	sayingWaiting.Lock()
+	defer sayingWaiting.Unlock()
 	fmt.Fprintln(out.stderr, "Still waiting:", printableLines(reason))
 }
 

@@ -255,7 +255,7 @@ func TestARestoredShardIsRebuiltWithoutKnowingItsChain(t *testing.T) {
 	m.config.Node.DataDir = t.TempDir()
 	m.start()
 	m.client = connectTo(t, client.Config{}, m.Node)
-	_, err := m.client.Init(t.Context(), client.InitOptions{Settings: &tampv1.Settings{Store: store}, Restore: "latest", Takeover: &tampv1.TakeoverRequest{AcceptDataLoss: true}})
+	_, err := m.client.Init(t.Context(), client.InitOptions{Settings: &tampv1.Settings{Store: store, StoreLeaseMs: new(uint64(0))}, Restore: "latest", Takeover: &tampv1.TakeoverRequest{AcceptDataLoss: true}})
 	check(t, err)
 	m.untilSnapshot(m.create)
 	m.awaitShipping()

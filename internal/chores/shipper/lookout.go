@@ -26,10 +26,13 @@ type Lookout struct {
 	// Helpers, if it is set, returns some members and workers to ask when this node gets no answer from the store.
 	Helpers func() []Looker
 	// Lender, if it is set, returns the member that looks for the whole cluster. It returns nil on that member, and if there is none.
-	Lender func() Lender
+	// For a replica that has no lease, any other member will do then.
+	Lender func(anyMember bool) Lender
 
 	mu   sync.Mutex
 	last *sighting
+	// The last for which the store answered.
+	answered *sighting
 	// When the latest shared look began, and whether it is still under way.
 	began   outbox.Instant
 	looking bool
@@ -68,18 +71,20 @@ func (l *Lookout) latest() *sighting {
 
 // Lend returns the latest sighting for another member.
 func (l *Lookout) Lend() *wire.Sighting {
-	s := l.latest()
+	l.mu.Lock()
+	s := l.answered
+	l.mu.Unlock()
 	if s == nil || !s.own {
 		return &wire.Sighting{}
 	}
 	return &wire.Sighting{Endpoint: s.endpoint, Chain: s.chain, AgeMs: uint64(l.Clock().Since(s.began).Milliseconds()) + 1, Notices: s.notices}
 }
 
-func (l *Lookout) lender() Lender {
+func (l *Lookout) lender(anyMember bool) Lender {
 	if l.Lender == nil {
 		return nil
 	}
-	return l.Lender()
+	return l.Lender(anyMember)
 }
 
 // borrow returns a lender's sighting if that is young enough, or nil. Only its age passes between the machines. That is
@@ -116,6 +121,9 @@ func (l *Lookout) publish(began outbox.Instant, s *sighting) {
 	l.looking, l.resting = l.looking && began != l.began, s.failure != nil
 	if l.last == nil || !l.last.own || s.began.Monotonic >= l.last.began.Monotonic {
 		l.last = s
+	}
+	if l.last.failure == nil {
+		l.answered = l.last
 	}
 }
 

@@ -47,12 +47,14 @@ type renewer struct {
 	*Shipper
 	// The last of the node's sightings that it has judged.
 	seen *sighting
-	// Unless it trusts the node's sightings, it looks at its own folder. It does so at first, and after any bad sign.
-	trusts bool
-	// When its last look ended, if that renewed nothing.
-	failedAt *outbox.Instant
-	// That look found a wrong store.
-	found bool
+	// After any bad sign it relies on no sighting, until it has had a good look at its own folder.
+	doubts bool
+	// It has had such a look. It tries for one at once, so that a cold start waits for no other shard.
+	looked bool
+	// If its last look renewed nothing: when that ended, how long to rest, and the last link that was settled before it.
+	failedAt     outbox.Instant
+	rest         time.Duration
+	failedBeside string
 	// Nobody could list the store for that look. Until somebody can, the node's replicas take turns to try.
 	unanswered bool
 }
@@ -74,33 +76,25 @@ func (r *renewer) step(ctx context.Context) (time.Duration, error) {
 	if left > 0 {
 		again = min(again, max(left/4, length/60)) // The store may yet come back in time.
 	}
-	lender, dueAfter := lookout.lender(), length/renewalsPerLease
+	lender, dueAfter := lookout.lender(left == 0), length/renewalsPerLease
 	if lender != nil {
 		dueAfter += length / 15 // By then the lender's look has ended.
 	}
 	switch untilDue := left - length + dueAfter; {
 	case err != nil:
-	case !r.trusts && !r.unanswered:
-		if began := lookout.Clock(); r.failedAt == nil || began.Since(*r.failedAt) >= r.rest(again) {
+	case (r.doubts || !r.looked) && !r.unanswered:
+		if began := lookout.Clock(); began.Since(r.failedAt) >= min(r.rest, again) || r.failedBeside != v.GetSettledName() {
 			_, err := r.look(ctx, v, at, length, at.RangeFrom(chain.Name(v.GetSettledName())))
-			r.conclude(ctx, began, err)
+			r.conclude(ctx, v, began, err)
 		}
 	case untilDue > 0:
 		return min(untilDue, leaseRest), nil
 	default:
 		if began, yours := lookout.begin(length/6, again); yours {
-			r.lookForAll(ctx, v, at, length, began, lender)
+			r.borrowOrLook(ctx, v, at, length, left, began, lender)
 		}
 	}
 	return poll / 2, nil
-}
-
-// rest is short while the shard may merely be without a leader, as after a cold start.
-func (r *renewer) rest(usual time.Duration) time.Duration {
-	if r.found {
-		return min(usual, time.Second)
-	}
-	return poll
 }
 
 // useSighting judges the node's latest sighting, if that is new, and returns how long the lease lasts.
@@ -109,13 +103,13 @@ func (r *renewer) useSighting(ctx context.Context, v view, at chain.Folder, leng
 	isNew := s != r.seen && s.isOf(v, at)
 	if r.seen = s; isNew && s.failure == nil {
 		isStrange := func(link chain.Name) bool { return !v.Owns(string(link)) }
-		r.trusts, r.unanswered = r.trusts && s.own && !slices.ContainsFunc(at.NoticesIn(s.notices), isStrange), false
+		r.doubts, r.unanswered = r.doubts || !s.own || slices.ContainsFunc(at.NoticesIn(s.notices), isStrange), false
 	}
 	err = r.withLease(ctx, func(lease *outbox.StoreLease) {
 		switch {
 		case isNew && s.failure != nil:
 			lease.Trouble = s.failure.Error()
-		case isNew && r.trusts:
+		case isNew && !r.doubts:
 			lease.Renew(s.began)
 		}
 		left = lease.Left(length)
@@ -134,15 +128,20 @@ func (r *renewer) withLease(ctx context.Context, f func(*outbox.StoreLease)) err
 	})
 }
 
-// lookForAll looks at this shard's folder and at the notices of all shards, and tells the node's other replicas.
-// A lender may spare it that.
-func (r *renewer) lookForAll(ctx context.Context, v view, at chain.Folder, length time.Duration, began outbox.Instant, lender Lender) {
+// borrowOrLook gives the node a new sighting. It takes a lender's if that leaves the lease not yet due. A replica that has no
+// lease takes any that gives it one, so a member that restarts during a brownout serves like the others.
+func (r *renewer) borrowOrLook(ctx context.Context, v view, at chain.Folder, length, left time.Duration, began outbox.Instant, lender Lender) {
+	youngerThan := length / renewalsPerLease
+	if left == 0 && !r.doubts {
+		youngerThan = length
+	}
 	if lender != nil {
-		if s := borrow(ctx, lender, began, length/renewalsPerLease); s.isOf(v, at) {
+		if s := borrow(ctx, lender, began, youngerThan); s.isOf(v, at) {
 			r.cfg.Lookout.publish(began, s)
 			return
 		}
 	}
+	// This shard's folder speaks for the store, and the notices for the other shards.
 	paths, err := r.look(ctx, v, at, length, at.RangeFrom(chain.Name(v.GetSettledName())), at.NoticesRange())
 	s := &sighting{endpoint: v.store.GetEndpoint(), chain: at.ID, began: began, own: err == nil && at.LastLinkIn(paths) != ""}
 	s.notices = slices.DeleteFunc(paths, func(path string) bool { return strings.HasPrefix(path, at.Prefix()) })
@@ -151,18 +150,24 @@ func (r *renewer) lookForAll(ctx context.Context, v view, at chain.Folder, lengt
 	}
 	r.cfg.Lookout.publish(began, s)
 	r.seen = s
-	r.conclude(ctx, began, err)
+	r.conclude(ctx, v, began, err)
 }
 
 // conclude renews or ends the lease, after a look at the shard's own folder.
-func (r *renewer) conclude(ctx context.Context, began outbox.Instant, finding error) {
+func (r *renewer) conclude(ctx context.Context, v view, began outbox.Instant, finding error) {
 	_, wrong := errors.AsType[wrongStore](finding)
 	if wrong {
 		r.doubted.Store(true) // If this replica leads, its shipper then tells the whole cluster.
 	}
-	r.found, r.unanswered = wrong, errors.Is(finding, errUnanswered)
-	if r.trusts, r.failedAt = finding == nil || r.trusts && r.unanswered, nil; finding != nil {
-		r.failedAt = new(r.cfg.Lookout.Clock())
+	r.unanswered = errors.Is(finding, errUnanswered)
+	r.doubts, r.looked = finding != nil && (r.doubts || !r.unanswered), r.looked || finding == nil
+	switch r.failedAt, r.failedBeside = r.cfg.Lookout.Clock(), v.GetSettledName(); {
+	case finding == nil:
+		r.rest = 0
+	case wrong || errors.Is(finding, errNotArrived):
+		r.rest = time.Second
+	default: // The shard may merely be without a leader, as after a cold start.
+		r.rest = min(r.rest+poll, time.Second)
 	}
 	_ = r.withLease(ctx, func(lease *outbox.StoreLease) { // A replica that has gone needs no lease.
 		switch {

@@ -47,11 +47,12 @@ func (p *plan) refuseCutOff(ctx context.Context) error {
 
 // hasLeftTarget reports whether a node's cluster has moved to another store since it wrote the target's head. A store that
 // was down at that move has no seal, and may not have its note yet. It is known by its head, since it may have several addresses.
+// A rehearsal that began in a copy of the target has never had the target, and so has not left it.
 func (p *plan) hasLeftTarget(node *tampv1.NodeStatus, head *wire.LinkHeader) bool {
 	genesis, store := node.GetGenesis(), node.GetSettings().GetStore()
 	sameHistory := genesis.GetClusterId() == head.GetWhereabouts().GetCluster() || genesis.GetClonedFrom() == nil && genesis.Source() == p.target.ID
 	return sameHistory && store != nil && !store.SameObjects(p.target.location) && slices.ContainsFunc(node.GetShards(), func(s *tampv1.ShardStatus) bool {
-		return s.GetShard() == catalog.ClusterShard && s.GetChain().GetLeftStoreAfter() >= head.GetName()
+		return s.GetShard() == catalog.ClusterShard && s.GetChain().GetForkedAfter() < head.GetName() && head.GetName() <= s.GetChain().GetLeftStoreAfter()
 	})
 }
 

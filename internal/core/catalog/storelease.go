@@ -61,9 +61,13 @@ func (c *Catalog) awaitPredecessor(history *tampv1.Settings) {
 	}
 }
 
-// LeftStoreAfter returns the last link that the shard named before it last left a store, or "".
-func (c *Catalog) LeftStoreAfter() string {
-	return max(lastMove.get(c).GetLink(), c.Recovery().GetLeft().GetLink())
+// DescribeMoves tells a recovery, which asks the members of the cluster before it, whether that has left the recovery's store.
+func (c *Catalog) DescribeMoves(status *tampv1.ChainStatus) {
+	r := c.Recovery()
+	status.LeftStoreAfter = max(lastMove.get(c).GetLink(), r.GetLeft().GetLink())
+	if r.GetLeft().GetLink() != r.GetForkedAt() {
+		status.ForkedAfter = r.GetForkedAt()
+	}
 }
 
 // suspectStore follows the news of a rollback.

@@ -220,7 +220,7 @@ func (s *Shard) Status() *tampv1.ShardStatus {
 		s.outbox.Describe(s.now, s.catalog.Settings().GetShipEveryMs(), status.Chain)
 		s.describeFirstLook(status.Chain)
 		s.describeStoreLease(status.Chain)
-		status.Chain.LeftStoreAfter = s.catalog.LeftStoreAfter()
+		s.catalog.DescribeMoves(status.Chain)
 	}
 	status.Replaying, status.Level = s.replay.underWay(r), s.catalog.Level()
 	if s.leader != nil {

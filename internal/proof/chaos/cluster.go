@@ -87,11 +87,17 @@ func (c *cluster) start(ctx context.Context, cfg config, history *recorder) (err
 	if cfg.names {
 		nameServerFile = filepath.Join(disks, "name-server")
 	}
+	// It is over twice as long as any fault of the store, and shorter than the default, which every override would wait out.
+	storeLeaseMs := new(uint64(12_000))
+	if cfg.lastRelease != "" { // That release may not know the setting.
+		storeLeaseMs = nil
+	}
 	c.Cluster, err = local.Start(ctx, local.Config{
 		Dir: disks, Nodes: cfg.nodes, Shards: uint32(cfg.shards), Replicas: uint32(cfg.replicas), TLS: cfg.tls, MetadataOnly: cfg.crowd,
 		Hosts: []string{"*." + links.Domain},
 		Settings: &tampv1.Settings{
 			LeaseMs: uint64(cfg.lease.Milliseconds()), DeleteDelayMs: uint64(cfg.deleteDelay.Milliseconds()), ShipEveryMs: uint64(cfg.shipEvery.Milliseconds()),
+			StoreLeaseMs: storeLeaseMs,
 		},
 		// No fault here drops the kernel's cache, so the store's syncs would only take time.
 		StoreArgs: []string{"--no-sync"},

@@ -46,7 +46,8 @@ func (r *run) drillRestore(ctx context.Context) error {
 	r.sayf("restoring backup %s in a copy of the bucket", r.backup.id)
 	config := local.Config{
 		Dir: filepath.Join(r.dir, disksFolder, "restored"), Nodes: 1, Shards: r.facts.Shards, StoreArgs: []string{"--no-sync"},
-		Settings: &tampv1.Settings{Root: r.root}, Credentials: r.cluster.Credentials, Restore: r.backup.id,
+		// No other cluster uses the copy, so there is no store lease to wait out.
+		Settings: &tampv1.Settings{Root: r.root, StoreLeaseMs: new(uint64(0))}, Credentials: r.cluster.Credentials, Restore: r.backup.id,
 		// A backup from after an upgrade needs the new release, which also opens one from before it.
 		Executable: r.nextRelease,
 	}

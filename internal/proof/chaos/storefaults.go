@@ -15,7 +15,7 @@ import (
 const oldStoreKind = "old-store"
 
 var storeFaults = []fault{
-	{kind: "kill-store", inject: victim.kill},
+	{kind: "kill-store", effect: check.Effect_EFFECT_NO_STORE, inject: victim.kill},
 	{kind: "slow-store", inject: victim.stutter},
 	{kind: "fail-collector", inject: func(v victim) (func() error, error) {
 		v.cluster.tap.lying.Store(true)

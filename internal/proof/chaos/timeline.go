@@ -106,6 +106,9 @@ func (t *timeline) drawFaults(periods []period, kinds []string) {
 		t.text(plotLeft-8, y+12, "end", kind)
 	}
 	for _, p := range periods {
+		if p.effect == check.Effect_EFFECT_NO_STORE { // It is too short to end the store lease.
+			p.effect = check.Effect_EFFECT_NONE
+		}
 		x, color := t.x(p.from), effectColors[min(int(p.effect), len(effectColors)-1)]
 		width := max(t.x(p.to)-x, 2)
 		if lane := slices.Index(kinds, p.kind); lane >= 0 {

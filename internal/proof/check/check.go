@@ -133,6 +133,7 @@ func (c *Checker) Finish() *Report {
 		c.violate(1, "history", nil, "the history lacks the cluster's settings; record them, with defaults filled in")
 		return &c.report
 	}
+	c.addOutagesOfTheStore()
 	c.resolveBlocks()
 	for _, l := range c.leaseOrder {
 		if !l.replacement {

@@ -268,6 +268,18 @@ func TestAnExcuseCoversOnlyWhatItExplains(t *testing.T) {
 			s.idleBeside(1100 * time.Millisecond)
 			s.merge(a, b)
 		}},
+		{"an absence of the store excuses a late start only if it outlasts the store lease", "late job start", func(s *script, excused bool) {
+			s.lasting(pick(excused, 16*time.Second, 14*time.Second), func() { s.fault(&Fault{Effect: Effect_EFFECT_NO_STORE}) })
+			a, b := s.ingest(), s.ingest()
+			s.idleBeside(1100 * time.Millisecond)
+			s.merge(a, b)
+		}},
+		{"a wrong store excuses a late start, though it is soon mended", "late job start", func(s *script, excused bool) {
+			s.lasting(time.Second, func() { s.fault(&Fault{Effect: pick(excused, Effect_EFFECT_WRONG_STORE, Effect_EFFECT_NO_STORE)}) })
+			a, b := s.ingest(), s.ingest()
+			s.idleBeside(1100 * time.Millisecond)
+			s.merge(a, b)
+		}},
 		{"an outage excuses slow commits, and throttled polls do not", "slow commits", func(s *script, excused bool) {
 			s.lasting(time.Hour, func() {
 				s.exchange(pollCall(), &tampv1.Answer{Refusal: &tampv1.Refusal{Code: tampv1.RefusalCode_REFUSAL_CODE_THROTTLED}})

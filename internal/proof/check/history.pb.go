@@ -75,11 +75,11 @@ func (Access) EnumDescriptor() ([]byte, []int) {
 	return file_internal_proof_check_history_proto_rawDescGZIP(), []int{0}
 }
 
-// What a fault does to the promises' time bounds. Only the last four excuse anything else.
+// What a fault does to the promises' time bounds. Only those from EFFECT_OVERRIDE to EFFECT_COLD_START excuse anything else.
 type Effect int32
 
 const (
-	// None: a store outage, for instance.
+	// None: a slow store, for instance.
 	Effect_EFFECT_NONE Effect = 0
 	// A leader or a door may have failed while a majority stayed up. Each adds 2 s to a bound.
 	Effect_EFFECT_FAILOVER Effect = 1
@@ -98,31 +98,39 @@ const (
 	Effect_EFFECT_STORE_MOVE Effect = 7
 	// Every member of a shard had lost its power or its disk. What was uploaded under an earlier lease and never committed may stay.
 	Effect_EFFECT_COLD_START Effect = 8
+	// No member or worker could reach the store. If that outlasts the store lease, the rest of it is an outage.
+	Effect_EFFECT_NO_STORE Effect = 670
+	// The store was empty or old. That ends the store lease at once, and so is an outage.
+	Effect_EFFECT_WRONG_STORE Effect = 671
 )
 
 // Enum value maps for Effect.
 var (
 	Effect_name = map[int32]string{
-		0: "EFFECT_NONE",
-		1: "EFFECT_FAILOVER",
-		2: "EFFECT_OUTAGE",
-		3: "EFFECT_OVERLOAD",
-		4: "EFFECT_CLIENT",
-		5: "EFFECT_OVERRIDE",
-		6: "EFFECT_STORE_LOSS",
-		7: "EFFECT_STORE_MOVE",
-		8: "EFFECT_COLD_START",
+		0:   "EFFECT_NONE",
+		1:   "EFFECT_FAILOVER",
+		2:   "EFFECT_OUTAGE",
+		3:   "EFFECT_OVERLOAD",
+		4:   "EFFECT_CLIENT",
+		5:   "EFFECT_OVERRIDE",
+		6:   "EFFECT_STORE_LOSS",
+		7:   "EFFECT_STORE_MOVE",
+		8:   "EFFECT_COLD_START",
+		670: "EFFECT_NO_STORE",
+		671: "EFFECT_WRONG_STORE",
 	}
 	Effect_value = map[string]int32{
-		"EFFECT_NONE":       0,
-		"EFFECT_FAILOVER":   1,
-		"EFFECT_OUTAGE":     2,
-		"EFFECT_OVERLOAD":   3,
-		"EFFECT_CLIENT":     4,
-		"EFFECT_OVERRIDE":   5,
-		"EFFECT_STORE_LOSS": 6,
-		"EFFECT_STORE_MOVE": 7,
-		"EFFECT_COLD_START": 8,
+		"EFFECT_NONE":        0,
+		"EFFECT_FAILOVER":    1,
+		"EFFECT_OUTAGE":      2,
+		"EFFECT_OVERLOAD":    3,
+		"EFFECT_CLIENT":      4,
+		"EFFECT_OVERRIDE":    5,
+		"EFFECT_STORE_LOSS":  6,
+		"EFFECT_STORE_MOVE":  7,
+		"EFFECT_COLD_START":  8,
+		"EFFECT_NO_STORE":    670,
+		"EFFECT_WRONG_STORE": 671,
 	}
 )
 
@@ -1171,7 +1179,7 @@ const file_internal_proof_check_history_proto_rawDesc = "" +
 	"\n" +
 	"ACCESS_GET\x10\x01\x12\x12\n" +
 	"\x0eACCESS_MISSING\x10\x02\x12\x11\n" +
-	"\rACCESS_DELETE\x10\x03*\xc3\x01\n" +
+	"\rACCESS_DELETE\x10\x03*\xf2\x01\n" +
 	"\x06Effect\x12\x0f\n" +
 	"\vEFFECT_NONE\x10\x00\x12\x13\n" +
 	"\x0fEFFECT_FAILOVER\x10\x01\x12\x11\n" +
@@ -1181,7 +1189,9 @@ const file_internal_proof_check_history_proto_rawDesc = "" +
 	"\x0fEFFECT_OVERRIDE\x10\x05\x12\x15\n" +
 	"\x11EFFECT_STORE_LOSS\x10\x06\x12\x15\n" +
 	"\x11EFFECT_STORE_MOVE\x10\a\x12\x15\n" +
-	"\x11EFFECT_COLD_START\x10\bB2Z0github.com/quarrystone/tamp/internal/proof/checkb\x06proto3"
+	"\x11EFFECT_COLD_START\x10\b\x12\x14\n" +
+	"\x0fEFFECT_NO_STORE\x10\x9e\x05\x12\x17\n" +
+	"\x12EFFECT_WRONG_STORE\x10\x9f\x05B2Z0github.com/quarrystone/tamp/internal/proof/checkb\x06proto3"
 
 var (
 	file_internal_proof_check_history_proto_rawDescOnce sync.Once

@@ -37,7 +37,7 @@ func TestWhileTheStoreTakesNoLinkCommitsGoOnAndStatusAndMetricsSaySo(t *testing.
 }
 
 func TestAnIdleClusterAsksTheStoreUnderOneAndAHalfTimesASecond(t *testing.T) {
-	r := start(t, local.Config{Nodes: 3, Shards: 24, Settings: &tampv1.Settings{ShipEveryMs: 5000}})
+	r := start(t, withStoreLease(local.Config{Nodes: 3, Shards: 24, Settings: &tampv1.Settings{ShipEveryMs: 5000}}, defaultStoreLease))
 	for _, table := range r.createTables(24) {
 		r.write(table, 1, 1)
 	}

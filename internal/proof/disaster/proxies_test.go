@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"net/http"
 	"os"
 	"reflect"
 	"regexp"
@@ -337,6 +338,22 @@ func TestNoAnswerOfAProxyEndsAnOfferOfChecks(t *testing.T) {
 			lease = r.pollJob(r.Client, "f")
 			return offering.Err() != nil
 		})
+	})
+}
+
+func TestNoAnswerOfAProxyEndsAnOfferOfLooks(t *testing.T) {
+	eachCostlyFault(t, func(t *testing.T, lie func(*proxy.Proxy)) {
+		r := start(t, oneNode)
+		r.write(r.createTable("t"), 1, 1)
+		r.awaitShipped()
+		p, c := r.behindProxy(r.addresses[0])
+		lie(p)
+		r.store.down.Store(true)
+		r.awaitStatus("The store lease has ended")
+		offering, end := context.WithCancel(r.ctx)
+		defer end()
+		go c.CheckOutputsAndLook(offering, 1, func(context.Context, *tampv1.Check) (int64, uint32, error) { return 0, 0, context.Canceled }, r.store.Look)
+		r.await("a listing", func() bool { status, _ := r.get("/v1/tables/t"); return status == http.StatusOK })
 	})
 }
 

@@ -90,7 +90,9 @@ func start(t *testing.T, config local.Config) *rig {
 	r := &rig{store: newStore(t)}
 	config.Settings = cmp.Or(config.Settings, &tampv1.Settings{})
 	config.Settings.Store, config.Settings.DeleteDelayMs, config.Settings.ShipEveryMs = r.store.location(), 1, cmp.Or(config.Settings.ShipEveryMs, 200)
-	config.Settings.StoreLeaseMs = cmp.Or(config.Settings.StoreLeaseMs, new(uint64(storeLease.Milliseconds())))
+	if config.Init == nil { // Otherwise its level may have no store lease.
+		config.Settings.StoreLeaseMs = cmp.Or(config.Settings.StoreLeaseMs, new(uint64(storeLease.Milliseconds())))
+	}
 	config.MetadataOnly, config.Credentials, config.WorkerArgs = true, keys, []string{"--slots", "2"}
 	var err error
 	r.Cluster, err = local.Start(ctx, config)

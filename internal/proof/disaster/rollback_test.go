@@ -58,6 +58,8 @@ func TestAStoreThatIsEmptyForAWhileCostsNothing(t *testing.T) {
 
 // rollBackPastAMerge leaves the table with an output that the store has lost, and returns the inputs, which are back.
 func (r *rig) rollBackPastAMerge() (inputs []string) {
+	// Only without its store lease does a cluster take changes to tables in such a store.
+	r.tamp("config", "set", "--store-lease", "off", "--accept-data-loss")
 	r.createTables(2)
 	r.write("t0", 1, 2)
 	r.write("t1", 1, 1)

@@ -41,7 +41,7 @@ func (s *server) newLookout() *shipper.Lookout {
 }
 
 // lender is the leader of shard 0. Any time may pass between its answer and the use of that.
-func (s *server) lender() shipper.Lender {
+func (s *server) lender(bool) shipper.Lender {
 	first := s.leaderOf(s.groups[0])
 	if first == nil || first.server == s {
 		return nil

@@ -83,6 +83,8 @@ func (s *Service) exchange(ctx context.Context, owner uint64, calls []door.Call)
 			mu.Lock()
 			if elsewhere && missing > 0 && time.Since(start) >= leaderPatience {
 				err = errNoLeader
+			} else if missing > 0 && time.Since(start) >= storeLeasePatience {
+				err = s.explainStoreLease(calls, outcomes)
 			}
 			mu.Unlock()
 		}

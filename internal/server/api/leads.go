@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -14,19 +15,22 @@ type leadsHint struct{ latest atomic.Pointer[leadsReading] }
 
 type leadsReading struct {
 	mask uint64
-	at   time.Time
+	// Why some replica has no store lease.
+	trouble string
+	at      time.Time
 }
 
-func (h *leadsHint) mask(n *node.Node, shards uint32) uint64 {
+func (h *leadsHint) read(n *node.Node, shards uint32) *leadsReading {
 	if r := h.latest.Load(); r != nil && time.Since(r.at) < leadsHintAge {
-		return r.mask
+		return r
 	}
 	r := &leadsReading{at: time.Now()}
 	for shard := range shards {
+		r.trouble = cmp.Or(r.trouble, n.NoStoreLease(shard))
 		if n.Leads(shard) {
 			r.mask |= 1 << shard
 		}
 	}
 	h.latest.Store(r)
-	return r.mask
+	return r
 }

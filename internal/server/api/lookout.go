@@ -40,8 +40,11 @@ func (s *Service) newLookout() *shipper.Lookout {
 }
 
 // lender is the leader of shard 0, as far as this node's replicas know. A node without one asks the leader of its first shard.
-func (s *Service) lender() shipper.Lender {
+func (s *Service) lender(anyMember bool) shipper.Lender {
 	id := s.node.FirstLeader()
+	if anyMember && (id == 0 || id == s.node.ID()) {
+		id = append(s.someOtherMembers(), 0)[0]
+	}
 	if id == 0 || id == s.node.ID() {
 		return nil
 	}
@@ -50,17 +53,24 @@ func (s *Service) lender() shipper.Lender {
 	}
 }
 
-func (s *Service) helpers() []shipper.Looker {
-	var members []shipper.Looker
+func (s *Service) someOtherMembers() (ids []uint64) {
 	for _, member := range s.node.Placement().Current() {
-		if id := member.GetId(); id != s.node.ID() {
-			members = append(members, func(ctx context.Context, look *tampv1.StoreLook) ([]string, error) {
-				result, err := wire.NewLookoutClient(s.node.Conn(id)).Look(ctx, look)
-				return result.GetPaths(), err
-			})
+		if member.GetId() != s.node.ID() {
+			ids = append(ids, member.GetId())
 		}
 	}
-	return append(someOf(members), s.lookers.some()...)
+	return someOf(ids)
+}
+
+func (s *Service) helpers() []shipper.Looker {
+	helpers := s.lookers.some()
+	for _, id := range s.someOtherMembers() {
+		helpers = append(helpers, func(ctx context.Context, look *tampv1.StoreLook) ([]string, error) {
+			result, err := wire.NewLookoutClient(s.node.Conn(id)).Look(ctx, look)
+			return result.GetPaths(), err
+		})
+	}
+	return helpers
 }
 
 func someOf[T any](all []T) []T {

@@ -323,7 +323,8 @@ func (se *session) write() error {
 // send encodes one response at a time, since grants are far larger than their outcomes.
 func (se *session) send(batch *queue) error {
 	refused, replies := batch.refused, batch.replies
-	head := &tampv1.SessionResponse{Elsewhere: batch.elsewhere, Epochs: batch.epochs, Leads: se.service.leads.mask(se.service.node, se.shards)}
+	hint := se.service.leads.read(se.service.node, se.shards)
+	head := &tampv1.SessionResponse{Elsewhere: batch.elsewhere, Epochs: batch.epochs, Leads: hint.mask, Trouble: hint.trouble}
 	for {
 		r := responses.Get().(*response)
 		nRefused, nReplies, err := r.fill(head, refused, replies)

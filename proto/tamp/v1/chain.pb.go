@@ -194,8 +194,10 @@ type ChainStatus struct {
 	AwaitsPredecessor bool `protobuf:"varint,672,opt,name=awaits_predecessor,json=awaitsPredecessor,proto3" json:"awaits_predecessor,omitempty"`
 	// The last link that the shard named before it last left a store. A store whose head is no later lacks all commits since.
 	LeftStoreAfter string `protobuf:"bytes,673,opt,name=left_store_after,json=leftStoreAfter,proto3" json:"left_store_after,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The last link before a takeover in a copy of the bucket that did not give up the original, as in a rehearsal.
+	ForkedAfter   string `protobuf:"bytes,674,opt,name=forked_after,json=forkedAfter,proto3" json:"forked_after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChainStatus) Reset() {
@@ -368,6 +370,13 @@ func (x *ChainStatus) GetLeftStoreAfter() string {
 	return ""
 }
 
+func (x *ChainStatus) GetForkedAfter() string {
+	if x != nil {
+		return x.ForkedAfter
+	}
+	return ""
+}
+
 var File_proto_tamp_v1_chain_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_chain_proto_rawDesc = "" +
@@ -376,7 +385,7 @@ const file_proto_tamp_v1_chain_proto_rawDesc = "" +
 	"\x05Rival\x12\x12\n" +
 	"\x04link\x18\x01 \x01(\tR\x04link\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\tR\x06writer\x12\"\n" +
-	"\rsince_unix_ms\x18\x03 \x01(\x04R\vsinceUnixMs\"\xc7\x05\n" +
+	"\rsince_unix_ms\x18\x03 \x01(\x04R\vsinceUnixMs\"\xeb\x05\n" +
 	"\vChainStatus\x12)\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x13.tamp.v1.ChainPhaseR\x05phase\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
@@ -401,7 +410,8 @@ const file_proto_tamp_v1_chain_proto_rawDesc = "" +
 	"\x0eno_store_lease\x18\x9e\x05 \x01(\tR\fnoStoreLease\x12.\n" +
 	"\x13store_lease_left_ms\x18\x9f\x05 \x01(\x04R\x10storeLeaseLeftMs\x12.\n" +
 	"\x12awaits_predecessor\x18\xa0\x05 \x01(\bR\x11awaitsPredecessor\x12)\n" +
-	"\x10left_store_after\x18\xa1\x05 \x01(\tR\x0eleftStoreAfter*\xd6\x01\n" +
+	"\x10left_store_after\x18\xa1\x05 \x01(\tR\x0eleftStoreAfter\x12\"\n" +
+	"\fforked_after\x18\xa2\x05 \x01(\tR\vforkedAfter*\xd6\x01\n" +
 	"\n" +
 	"ChainPhase\x12\x14\n" +
 	"\x10CHAIN_PHASE_OPEN\x10\x00\x12\x14\n" +

@@ -144,7 +144,9 @@ type SessionResponse struct {
 	// this node cannot tell just now.
 	Epochs []uint64 `protobuf:"fixed64,3,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
 	// Bit k is set if this node lately led shard k. It is a hint: a call for that shard saves two hops by coming here.
-	Leads         uint64 `protobuf:"varint,4,opt,name=leads,proto3" json:"leads,omitempty"`
+	Leads uint64 `protobuf:"varint,4,opt,name=leads,proto3" json:"leads,omitempty"`
+	// Why some shard answers no commit or renewal just now, for the client's errors. Such calls wait, and lose no lease.
+	Trouble       string `protobuf:"bytes,670,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -205,6 +207,13 @@ func (x *SessionResponse) GetLeads() uint64 {
 		return x.Leads
 	}
 	return 0
+}
+
+func (x *SessionResponse) GetTrouble() string {
+	if x != nil {
+		return x.Trouble
+	}
+	return ""
 }
 
 type Call struct {
@@ -2570,12 +2579,13 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x18proto/tamp/v1/tamp.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1aproto/tamp/v1/backup.proto\x1a\x19proto/tamp/v1/check.proto\x1a\x19proto/tamp/v1/clone.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x1cproto/tamp/v1/deletion.proto\x1a proto/tamp/v1/downsampling.proto\x1a\x1bproto/tamp/v1/iceberg.proto\x1a\x18proto/tamp/v1/join.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x18proto/tamp/v1/once.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x1dproto/tamp/v1/predicate.proto\x1a\x19proto/tamp/v1/prune.proto\x1a\x1cproto/tamp/v1/recovery.proto\x1a\x1bproto/tamp/v1/salvage.proto\x1a\x1aproto/tamp/v1/schema.proto\x1a\x19proto/tamp/v1/table.proto\"O\n" +
 	"\x0eSessionRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12#\n" +
-	"\x05calls\x18\x02 \x03(\v2\r.tamp.v1.CallR\x05calls\"\x88\x01\n" +
+	"\x05calls\x18\x02 \x03(\v2\r.tamp.v1.CallR\x05calls\"\xa3\x01\n" +
 	"\x0fSessionResponse\x12)\n" +
 	"\aanswers\x18\x01 \x03(\v2\x0f.tamp.v1.AnswerR\aanswers\x12\x1c\n" +
 	"\telsewhere\x18\x02 \x01(\bR\telsewhere\x12\x16\n" +
 	"\x06epochs\x18\x03 \x03(\x06R\x06epochs\x12\x14\n" +
-	"\x05leads\x18\x04 \x01(\x04R\x05leads\"\xbf\x03\n" +
+	"\x05leads\x18\x04 \x01(\x04R\x05leads\x12\x19\n" +
+	"\atrouble\x18\x9e\x05 \x01(\tR\atrouble\"\xbf\x03\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12@\n" +
 	"\fbegin_ingest\x18\x02 \x01(\v2\x1b.tamp.v1.BeginIngestRequestH\x00R\vbeginIngest\x12'\n" +

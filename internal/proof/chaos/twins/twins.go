@@ -84,7 +84,7 @@ func Run(ctx context.Context, config Config) (checked map[string]int, err error)
 }
 
 func (r *run) prepare(ctx context.Context) (err error) {
-	settings := &tampv1.Settings{LeaseMs: 2000, DeleteDelayMs: 500, ShipEveryMs: 500, BackupsKept: 1}
+	settings := &tampv1.Settings{LeaseMs: 2000, DeleteDelayMs: 500, ShipEveryMs: 500, StoreLeaseMs: new(uint64(3000)), BackupsKept: 1}
 	for i := range r.sites {
 		config := local.Config{Dir: filepath.Join(r.Dir, fmt.Sprint("site", i+1)), Shards: shards, Settings: settings, Credentials: r.keys}
 		if r.sites[i], err = startSite(ctx, config); err != nil {

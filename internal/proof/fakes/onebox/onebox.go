@@ -188,7 +188,7 @@ func (c *Cluster) boot(h *host) {
 func (c *Cluster) newLookout(member uint64, all map[uint64]*shipper.Lookout) *shipper.Lookout {
 	l := shipper.NewLookout()
 	if member != 1 {
-		l.Lender = func() shipper.Lender {
+		l.Lender = func(bool) shipper.Lender {
 			return func(context.Context) (*wire.Sighting, error) { return all[1].Lend(), nil }
 		}
 	}

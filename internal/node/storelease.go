@@ -9,3 +9,12 @@ func (n *Node) FirstLeader() uint64 {
 	}
 	return 0
 }
+
+// NoStoreLease says why this node's replica of a shard had no store lease at its last status. It is "" if it had one, or if there is no replica.
+func (n *Node) NoStoreLease(shard uint32) string {
+	h, err := n.hosting(shard)
+	if err != nil {
+		return ""
+	}
+	return h.view.Load().status.GetChain().GetNoStoreLease()
+}

@@ -1,0 +1,32 @@
+package check
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	defaultStoreLease = 30 * time.Second
+	// A cluster must serve again this long after its store is back.
+	storeLeaseBackWithin = 5 * time.Second
+)
+
+// addOutagesOfTheStore counts as an outage the part of a store's absence that the store lease does not cover. The lease is
+// renewed when a third of it has gone, so an absence of up to half its length must stop nothing.
+func (c *Checker) addOutagesOfTheStore() {
+	lease := defaultStoreLease
+	if c.settings.StoreLeaseMs != nil {
+		lease = time.Duration(c.settings.GetStoreLeaseMs()) * time.Millisecond
+	}
+	for _, f := range slices.Clone(c.faults) {
+		if f.effect == Effect_EFFECT_WRONG_STORE || f.effect == Effect_EFFECT_NO_STORE {
+			if f.effect == Effect_EFFECT_NO_STORE {
+				f.sent += lease / 2
+			}
+			if lease != 0 && f.sent < f.received {
+				f.effect, f.received = Effect_EFFECT_OUTAGE, max(f.received, f.received+storeLeaseBackWithin) // It may never have ended.
+				c.faults = append(c.faults, f)
+			}
+		}
+	}
+}
