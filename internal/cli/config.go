@@ -12,6 +12,7 @@ import (
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/remote"
+	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 )
@@ -109,7 +110,7 @@ type configSetCmd struct {
 	StoreEndpoint   string `group:"Changes" placeholder:"URL" help:"The S3 server's new address. It must have the tables' files and the backups. Workers follow the move by themselves."`
 	StoreRegion     string `group:"Changes" placeholder:"NAME" help:"The bucket's region."`
 	encryptionFlags `group:"Changes"`
-	AllowMissing    bool `commandLineOnly:"" help:"Move though the new store lacks files or backups, and give those up."`
+	AllowMissing    bool `commandLineOnly:"" help:"Move though the new store lacks files or backups, and give those up. It is refused if the present store still has any of them."`
 	OldStoreGone    bool `commandLineOnly:"" help:"Move though the present store cannot record that. Keep it out of reach of any older copy of the cluster."`
 	AcceptDataLoss  bool `commandLineOnly:"" help:"Turn the store lease off, though a cluster that is cut off can then acknowledge writes that its successor lacks."`
 	connectFlags
@@ -146,8 +147,27 @@ func (c *configSetCmd) Run(ctx context.Context, out *console) error {
 		if err != nil {
 			return err
 		}
+		if c.AllowMissing && c.StoreEndpoint != "" {
+			printGivenUp(out, settings.GetStoreMove())
+		}
 		return printSettings(out, settings, c.JSON)
 	})
+}
+
+// printGivenUp names what a move has given up.
+func printGivenUp(out *console, move *tampv1.StoreMove) {
+	if n := move.GetGivenUpFiles(); n > 0 {
+		fmt.Fprintf(out.stderr, "The move has given up %s. \"tamp verify\" names all that are in tables, and \"tamp backup check\" those of a backup.\n", words.Plural(n, "file"))
+	}
+	for _, path := range move.GetFirstGivenUpFiles() {
+		fmt.Fprintln(out.stderr, "Missing:", words.Printable(path))
+	}
+	if n := move.GetGivenUpBackups(); n > 0 {
+		fmt.Fprintf(out.stderr, "The move has given up %s, which \"tamp backup list\" shows as missing.\n", words.Plural(n, "backup"))
+	}
+	for _, name := range move.GetFirstGivenUpBackups() {
+		fmt.Fprintln(out.stderr, "Missing: the backup", words.Printable(name))
+	}
 }
 
 func printSettings(out *console, s *tampv1.Settings, asJSON bool) error {

@@ -48,7 +48,7 @@ func TestADeletionThatARestoreUndidCountsForTheBackupsFromBeforeThat(t *testing.
 	}
 }
 
-func TestATableThatWasHandedOverAndDroppedComesBackAsExported(t *testing.T) {
+func TestATableThatWasHandedOverAndDroppedIsLeftOutOfARestore(t *testing.T) {
 	r := start(t, oneNode)
 	r.add(r.createTable("t"), "k", "v")
 	backup := r.tamp("backup", "create")
@@ -57,12 +57,24 @@ func TestATableThatWasHandedOverAndDroppedComesBackAsExported(t *testing.T) {
 	r.tamp("resume", "t", "--deleting", "--exported")
 	r.tamp("table", "drop", "t", "--yes")
 	r.tamp("backup", "create")
-	r.goBackTo(backup)
+	r.awaitShipped()
+	r.takeDisks()
+	r.boot(nil)
+	r.wantOutput(`Table "t" is left out`, r.restore(backup, r.store)...)
+	r.wantFailure(`"t"`, "table", "show", "t")
 	r.wantFailure("an importer may delete", "export", "t", "--backup", backup)
-	r.wantFailure("exported", "resume", "t", "--deleting")
 	r.tamp("table", "restore", "t", "--backup", backup, "--as", "own")
 	r.wantValues("own", "v")
-	r.tamp("resume", "t", "--deleting", "--exported")
+}
+
+func TestResumingAllResumesDeletingInDroppedTables(t *testing.T) {
+	r := start(t, oneNode)
+	backup := r.tamp("backup", "create")
+	r.add(r.createTable("t"), "k", "v")
+	r.goBackTo(backup)
+	r.await("status to count the table", func() bool { return r.totals().GetPausedDroppedTables() == 1 })
+	r.wantOutput("Deleting is on for 1 dropped table too", "resume", "--all", "--deleting")
+	r.await("the count to end", func() bool { return r.totals().GetPausedDroppedTables() == 0 })
 }
 
 func TestABackupIsNotExportedOnceAnotherTableHasHandedItsFilesOver(t *testing.T) {

@@ -18,11 +18,13 @@ import (
 // An operator makes the tables, and then cancels jobs, pauses tables and drops them, one call at a time.
 type operator struct {
 	*client
-	ids map[string]uint64
+	// resuming is its latest call for dropped tables.
+	resuming *task
+	ids      map[string]uint64
 }
 
 func startOperator(c *client) {
-	o := &operator{c, map[string]uint64{}}
+	o := &operator{c, nil, map[string]uint64{}}
 	c.weather.operating = len(c.plan.tables)
 	for _, spec := range c.plan.tables {
 		o.create(spec)
@@ -85,6 +87,7 @@ func (o *operator) create(spec *tampv1.TableSpec) {
 func (o *operator) rest() {
 	o.after(o.between(0, 300*ms), func() {
 		o.finishOverride()
+		o.resumeDropped()
 		switch spec := o.anyTable(); {
 		case o.weather.operating > 0 || o.plan.idleOperator:
 		case o.plan.overrides && o.pausedByOverride() != nil:

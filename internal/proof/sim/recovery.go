@@ -202,6 +202,7 @@ func (w *world) restore(from *store, req *tampv1.CheckRestoreRequest, started fu
 			w.reach("restore refused")
 			return
 		}
+		from.wentBack = from.wentBack || req.GetAtUnixMs() != 0
 		genesis := proto.CloneOf(w.plan.genesis)
 		genesis.ClusterId, genesis.Incarnation, genesis.Settings.Store = w.Uint64(), w.Uint32()|1, req.GetSettings().GetStore()
 		genesis.RestoredFrom, genesis.AcceptDataLoss, genesis.KeepCredentials = plan.GetRestoredFrom(), true, true

@@ -31,6 +31,8 @@ type store struct {
 	// had holds the files that have ever been here. If incomplete is set, an operator has given up the others.
 	had        map[string]bool
 	incomplete bool
+	// wentBack says that a restore to a past time was asked for here. It gives up the files that only backups need.
+	wentBack bool
 	// cameBack holds the files that were deleted while the store lacked them, and so return with the real one.
 	cameBack map[string]bool
 	// takenInto says that a takeover has come here from the other store. It asks for the files, and not for the backups' links.

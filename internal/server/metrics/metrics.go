@@ -157,6 +157,7 @@ func (s sink) leader(shard *tampv1.ShardStatus, replicas int) {
 	s.gauge("store_is_foreign", "1 if another copy of the cluster has continued its history in the store, or its folders are copies.",
 		one(slices.Contains([]tampv1.ChainPhase{chainstate.Lost, chainstate.Halted, chainstate.Copy}, chain.GetPhase())))
 	s.gauge("unsalvaged_ingests", "Acknowledged ingests that a takeover has left out, and that wait for a salvage.", float64(shard.UnsalvagedIngests))
+	s.gauge("lost_changes", "Acknowledged changes other than ingests that a takeover has left out, and that nobody has repeated or given up.", float64(shard.LostChanges))
 	s.gauge("throttled", "1 if the shard is holding back new leases.", one(shard.Throttled != ""))
 	s.gauge("lagging_replicas", "Followers that are down or behind.", float64(replicas-1-len(shard.KeepingUp)))
 	for _, ready := range shard.Ready {

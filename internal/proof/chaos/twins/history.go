@@ -170,6 +170,7 @@ func (h *history) resumeDeleting(ctx context.Context) error {
 				err = errors.Join(err, alterErr)
 			}
 		}
-		return err
+		_, droppedErr := h.client.ResumeDropped(ctx, "")
+		return errors.Join(err, droppedErr)
 	})
 }
