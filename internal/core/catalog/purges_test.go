@@ -1,10 +1,11 @@
 package catalog
 
 import (
-	"fmt"
+	"bytes"
 	"strings"
 	"testing"
 
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -24,12 +25,11 @@ func (c *backedUp) purge() {
 
 // cutAndTrim has a leader that has finished some purges name a checkpoint, and make it the floor.
 func (c *backedUp) cutAndTrim(purged uint64) {
-	name := fmt.Sprintf("turn-%08d", c.chain.Next())
+	name := linkName(c.chain.Next())
 	for _, step := range []*wire.ChainStep{
 		{Step: &wire.ChainStep_Cut{Cut: &wire.Cut{Name: name, Checkpoint: true, Purged: purged}}}, {Step: &wire.ChainStep_Floor{Floor: name}},
 	} {
-		step.Tenure = c.chain.GetTenure()
-		c.do(&wire.Command{Op: &wire.Command_Chain{Chain: step}})
+		c.do(c.ofChain(step))
 	}
 }
 
@@ -106,4 +106,62 @@ func TestASearchThatBeganBeforeARollbackDoesNotCount(t *testing.T) {
 	c.do(&wire.Command{Op: &wire.Command_Earlier{Earlier: &wire.EarlierStep{Kind: wire.EarlierStep_KIND_COUNTED, FirstCounter: c.firstCounter()}}})
 	c.do(search)
 	c.expectKeptBy(t, "until the store has been searched")
+}
+
+// checkpointHas reports whether a text is in a checkpoint of the present state, or in any of its segments.
+func (r *coldReplica) checkpointHas(text string) bool {
+	var all bytes.Buffer
+	r.until(r.PrepareRoot)
+	checkpoint := r.pager.Writer().Checkpoint(r.RootNow())
+	_, err := checkpoint.WriteTo(&all)
+	r.must(err)
+	for _, info := range checkpoint.Segments() {
+		data, err := checkpoint.ReadSegment(info.ID, nil)
+		r.must(err)
+		all.Write(data)
+	}
+	return strings.Contains(all.String(), text)
+}
+
+// Another table's runs keep alive the segment that has the deleted file's record. The request is on the table's shelf.
+func TestAPurgeLeavesNoDeletedValueInACheckpoint(t *testing.T) {
+	t.Parallel()
+	const key, request = "the deleted key", "the request's words"
+	c := newBackedUp()
+	r := onDisk(t, c.Catalog)
+	r.store.SegmentBytes = 1 << 20
+	applyLines(t, c.Catalog, `create_table {spec {name: "other" format: "f"}}`)
+	for table, key := range map[string]string{"t": key, "other": "another key"} {
+		lease := c.do(&wire.Command{Op: &wire.Command_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: table}}})
+		file := &tampv1.File{Path: rules.Prefix(lease.Root, TableID(lease.TableId), lease.Lease.Token) + "f", Bytes: 1, Rows: 1, MinKey: []byte(key), MaxKey: []byte(key)}
+		c.do(&wire.Command{Op: &wire.Command_Result{Result: rules.ResultOf(&tampv1.CommitRequest{Token: lease.Lease.Token, Runs: []*tampv1.Run{{Files: []*tampv1.File{file}}}})}})
+	}
+	sleep := func() {
+		for range 8 {
+			r.sweep()
+		}
+	}
+	sleep()
+	deletion := deleteKey(c.Catalog, 11, key)
+	deletion.GetDeleteRows().Deletion.Description = request
+	c.do(deletion)
+	c.do(dropOf(c, &tampv1.Cells{}))
+	c.finishTidying()
+	c.act(t, "finish")
+	condemnAll(c.Catalog)
+	c.collectAll(false)
+	if sleep(); !r.checkpointHas(key) || !r.checkpointHas(request) || r.sleepers.tables == 0 {
+		t.Fatal("there is nothing to purge")
+	}
+
+	c.purge()
+	if r.restart(); r.Purges().GetBegun() != 1 || r.PurgedHere() != 0 {
+		t.Fatalf("after a restart, the replica has finished purge %d of %v", r.PurgedHere(), r.Purges())
+	}
+	for range 10 {
+		r.clean()
+	}
+	if r.PurgedHere() != 1 || r.checkpointHas(key) || r.checkpointHas(request) {
+		t.Errorf("after purge %d, a checkpoint has the key: %t, and the request: %t", r.PurgedHere(), r.checkpointHas(key), r.checkpointHas(request))
+	}
 }
