@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -133,8 +134,12 @@ func TestAPurgeLeavesNoDeletedValueInACheckpoint(t *testing.T) {
 	applyLines(t, c.Catalog, `create_table {spec {name: "other" format: "f"}}`)
 	for table, key := range map[string]string{"t": key, "other": "another key"} {
 		lease := c.do(&wire.Command{Op: &wire.Command_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: table}}})
-		file := &tampv1.File{Path: rules.Prefix(lease.Root, TableID(lease.TableId), lease.Lease.Token) + "f", Bytes: 1, Rows: 1, MinKey: []byte(key), MaxKey: []byte(key)}
-		c.do(&wire.Command{Op: &wire.Command_Result{Result: rules.ResultOf(&tampv1.CommitRequest{Token: lease.Lease.Token, Runs: []*tampv1.Run{{Files: []*tampv1.File{file}}}})}})
+		commit := &tampv1.CommitRequest{Token: lease.Lease.Token}
+		for window := range int64(300) { // Fewer would fit in the table's header.
+			path := fmt.Sprint(rules.Prefix(lease.Root, TableID(lease.TableId), lease.Lease.Token), window)
+			commit.Runs = append(commit.Runs, &tampv1.Run{Window: window, Files: []*tampv1.File{{Path: path, Bytes: 1, Rows: 1, MinKey: []byte(key), MaxKey: []byte(key)}}})
+		}
+		c.do(&wire.Command{Op: &wire.Command_Result{Result: rules.ResultOf(commit)}})
 	}
 	sleep := func() {
 		for range 8 {

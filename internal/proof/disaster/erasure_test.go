@@ -48,7 +48,7 @@ func (s *store) holdersOf(text string) (paths []string) {
 
 const personalKey = "zq8Xv1kLp0Wm7RtY3bNc@example.com"
 
-// A restart moves a table's runs into a segment. The other tables' runs then keep that segment, and the freed record in it, alive.
+// The key is in the link that commits its file, in the request, and in the chain of an earlier epoch.
 func TestAnErasedKeyIsInNoObjectOfTheStore(t *testing.T) {
 	r := start(t, threeNodes)
 	for _, table := range r.createTables(4) {
