@@ -125,7 +125,7 @@ def test_columns_keep_their_types_escapes_and_nulls(lake: Lake, writer: str) -> 
 
 
 def test_a_declared_type_is_used(lake: Lake) -> None:
-    noon = dt.datetime(2026, 1, 5, 12, 0, 0, 250)
+    noon = dt.datetime.fromisoformat("2026-01-05T12:00:00.000250")
     rows = pa.table(
         {
             "k": [1, 2, 3],

@@ -146,6 +146,8 @@ func TestAPurgeLeavesNoDeletedValueInACheckpoint(t *testing.T) {
 			r.sweep()
 		}
 	}
+	r.restart() // That moves the newest runs into pages.
+	c.Catalog = r.Catalog
 	sleep()
 	deletion := deleteKey(c.Catalog, 11, key)
 	deletion.GetDeleteRows().Deletion.Description = request

@@ -28,16 +28,16 @@ func (r *rig) deleteKey(table, key string) {
 	r.tamp("table", "delete-rows", table, "--key", key, "--yes", "--wait")
 }
 
-// holdersOf returns the objects that have a text, as it is or in any zstd frame.
-func (s *store) holdersOf(text string) (paths []string) {
+// holdersOfKey returns the objects that have personalKey, as it is or in any zstd frame.
+func (s *store) holdersOfKey() (paths []string) {
 	const frameMagic = "\x28\xb5\x2f\xfd"
 	for path, data := range s.contents("") {
-		has := bytes.Contains(data, []byte(text))
+		has := bytes.Contains(data, []byte(personalKey))
 		for _, rest, found := bytes.Cut(data, []byte(frameMagic)); found && !has; _, rest, found = bytes.Cut(rest, []byte(frameMagic)) {
 			frame, _ := zstd.NewReader(io.MultiReader(strings.NewReader(frameMagic), bytes.NewReader(rest)), zstd.WithDecoderConcurrency(1))
 			plain, _ := io.ReadAll(frame) // A hash follows the frame.
 			frame.Close()
-			has = bytes.Contains(plain, []byte(text))
+			has = bytes.Contains(plain, []byte(personalKey))
 		}
 		if has {
 			paths = append(paths, path)
@@ -61,7 +61,7 @@ func TestAnErasedKeyIsInNoObjectOfTheStore(t *testing.T) {
 	must(t, r.AddWorkers(1))
 	r.deleteKey("t", personalKey)
 	r.awaitDeletion("t", "erased")
-	if paths := r.store.holdersOf(personalKey); len(paths) > 0 {
+	if paths := r.store.holdersOfKey(); len(paths) > 0 {
 		t.Errorf("the key is called erased, and is in %v", paths)
 	}
 }
@@ -77,7 +77,7 @@ func TestAnErasedKeyIsNotInTheChainOfTheTableThatItWasRestoredFrom(t *testing.T)
 	r.tamp("resume", restored)
 	r.deleteKey(restored, personalKey)
 	r.awaitDeletion(restored, "erased")
-	if paths := r.store.holdersOf(personalKey); len(paths) > 0 {
+	if paths := r.store.holdersOfKey(); len(paths) > 0 {
 		t.Errorf("the key is called erased, and is in %v", paths)
 	}
 }
@@ -127,7 +127,7 @@ func TestRowsAreNotErasedWhileACopyOfTheBucketKeepsAFileThatIsYetToBeSwept(t *te
 	other.put(copiedEarly)
 	r.tamp(other.move()...)
 	r.awaitDeletion("t", "erased")
-	if paths := other.holdersOf(personalKey); len(paths) > 0 {
+	if paths := other.holdersOfKey(); len(paths) > 0 {
 		t.Errorf("the key is called erased, and is in %v", paths)
 	}
 }
@@ -149,7 +149,7 @@ func TestRowsAreNoLongerErasedOnceARollbackOfTheStoreIsNoticed(t *testing.T) {
 		}
 		return strings.Contains(r.tamp("table", "deletions", "t"), "erased")
 	})
-	if paths := r.store.holdersOf(personalKey); len(paths) > 0 {
+	if paths := r.store.holdersOfKey(); len(paths) > 0 {
 		t.Errorf("the key is called erased, and is in %v", paths)
 	}
 }
