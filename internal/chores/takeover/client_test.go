@@ -67,7 +67,7 @@ func (e *estate) read() ledger {
 				}
 				got = got.with(table.Spec().Name, rowsOf(table.Image(), objects)...)
 				for _, d := range c.Deletions(table, 0) {
-					got = got.with(table.Spec().Name, d.GetDescription())
+					got = got.with(table.Spec().Name, fmt.Sprint("deletion ", d.GetRequest())) // Erasure forgets its description.
 				}
 			}
 		})

@@ -81,7 +81,7 @@ func (e *estate) live() (r record) {
 	for shard := range uint32(estateShards) {
 		must(e.T, chores.Settle(e.T.Context(), e, shard))
 	}
-	r.last = e.acknowledged.without(dropped.Name).with(e.tableIn(0).Name, "a deletion")
+	r.last = e.acknowledged.without(dropped.Name).with(e.tableIn(0).Name, "deletion 1")
 	return r
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -107,7 +108,7 @@ func (c *Catalog) beginPurge(tables []*wire.PurgedTable) {
 
 // forgetDescriptions also forgets those of earlier tries at the same deletions, which were cancelled or undone by a restore.
 func (c *Catalog) forgetDescriptions(t *Table, requests []uint64, erasure *wire.Erasure) {
-	deletions, forgotten := c.changeDeletions(t), map[string]bool{}
+	deletions, forgotten := c.changeDeletions(t), descriptions{}
 	for i, d := range deletions.Ended {
 		if slices.Contains(requests, d.Shown.Request) && d.Erasure == nil && d.Shown.State == tampv1.DeletionState_DELETION_STATE_DONE {
 			forgotten[d.Shown.Description], d = true, copyOfDeletion(d)
@@ -122,14 +123,46 @@ func (c *Catalog) forgetDescriptions(t *Table, requests []uint64, erasure *wire.
 	}
 	if deletions.Abandoned != nil {
 		deletions.Abandoned = clone(deletions.Abandoned)
-		for _, d := range deletions.Abandoned.Deletions {
-			if forgotten[d.Description] {
-				d.Description = ForgottenDescription
-			}
-		}
+		forgotten.takeFrom(deletions.Abandoned.Deletions)
 	}
+	c.forgetInReports(t.spec.GetName(), forgotten)
 	// The table is awake now, and its shelf still has the header with which it last slept.
 	c.shelves.set(t.table, "", false)
+}
+
+// descriptions are those of the deletions that a purge forgets.
+type descriptions map[string]bool
+
+func (all descriptions) takeFrom(deletions []*tampv1.Deletion) {
+	for _, d := range deletions {
+		if all[d.Description] {
+			d.Description = ForgottenDescription
+		}
+	}
+}
+
+// forgetInReports covers a deletion that a recovery lost or undid, and that was then repeated. That recovery's report has named it.
+func (c *Catalog) forgetInReports(table string, forgotten descriptions) {
+	if len(c.Recovery().GetLastTakeover().GetReport().GetUndone()) > 0 {
+		c.changeRecovery(func(r *wire.Recovery) {
+			for _, undone := range r.LastTakeover.Report.Undone {
+				if undone.Table == table {
+					forgotten.takeFrom(undone.Deletions)
+				}
+			}
+		})
+	}
+	if kept := keptSalvage.get(c); len(kept.GetChanges()) > 0 {
+		kept = clone(kept)
+		for _, change := range kept.Changes {
+			for text := range forgotten {
+				if change.Table == table && strings.Contains(change.Description, "("+text+")") {
+					change.Description = "the deletion of rows " + ForgottenDescription
+				}
+			}
+		}
+		keptSalvage.set(c, kept)
+	}
 }
 
 func (c *Catalog) noteSearch(result *wire.SearchResult) {

@@ -127,6 +127,11 @@ func (r *coldReplica) checkpointHas(text string) bool {
 // Another table's runs keep alive the segment that has the deleted file's record. The request is on the table's shelf.
 func TestAPurgeLeavesNoDeletedValueInACheckpoint(t *testing.T) {
 	t.Parallel()
+	t.Run("at once", func(t *testing.T) { purgeOnDisk(t, func(*coldReplica) {}) })
+	t.Run("after a restart", func(t *testing.T) { purgeOnDisk(t, (*coldReplica).restart) })
+}
+
+func purgeOnDisk(t *testing.T, beforeCleaning func(*coldReplica)) {
 	const key, request = "the deleted key", "the request's words"
 	c := newBackedUp()
 	r := onDisk(t, c.Catalog)
@@ -162,13 +167,31 @@ func TestAPurgeLeavesNoDeletedValueInACheckpoint(t *testing.T) {
 	}
 
 	c.purge()
-	if r.restart(); r.Purges().GetBegun() != 1 || r.PurgedHere() != 0 {
-		t.Fatalf("after a restart, the replica has finished purge %d of %v", r.PurgedHere(), r.Purges())
+	if beforeCleaning(r); r.Purges().GetBegun() != 1 || r.PurgedHere() != 0 {
+		t.Fatalf("before it has cleaned, the replica has finished purge %d of %v", r.PurgedHere(), r.Purges())
 	}
 	for range 10 {
 		r.clean()
 	}
 	if r.PurgedHere() != 1 || r.checkpointHas(key) || r.checkpointHas(request) {
 		t.Errorf("after purge %d, a checkpoint has the key: %t, and the request: %t", r.PurgedHere(), r.checkpointHas(key), r.checkpointHas(request))
+	}
+}
+
+func TestAPurgeForgetsTheDeletionInTheReportsOfARecoveryThatLostIt(t *testing.T) {
+	t.Parallel()
+	const request = "the request's words"
+	c := withEarlierUploadsCounted(t)
+	deletion := deleteKey(c.Catalog, 11, "k")
+	deletion.GetDeleteRows().Deletion.Description = request
+	undone := []*tampv1.UndoneDeletions{{Table: "t", Deletions: []*tampv1.Deletion{{Description: request}}}}
+	c.changeRecovery(func(r *wire.Recovery) {
+		r.LastTakeover = &wire.KeptTakeover{Report: &tampv1.ShardTakeover{Undone: undone}}
+	})
+	keptSalvage.set(c.Catalog, &wire.KeptSalvage{Changes: []*tampv1.LostChange{c.describeChange(deletion)}})
+	c.do(deletion)
+	c.act(t, "finish")
+	if c.purge(); strings.Contains(fmt.Sprint(c.Recovery(), keptSalvage.get(c.Catalog)), request) {
+		t.Errorf("the reports are %v and %v", c.Recovery(), keptSalvage.get(c.Catalog))
 	}
 }
