@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/worker"
 )
 
 // A writer that crashes asks where to resume, so that no batch is added twice.
@@ -20,8 +21,9 @@ func ExampleClient_BeginIngest() {
 	ingest, err := c.BeginIngest(ctx, "events")
 	check(err)
 	defer ingest.Close()
-	file := &tampv1.File{Path: ingest.Path("0.txt"), Bytes: 4, Rows: 2, MinKey: []byte("a"), MaxKey: []byte("b")}
-	check(store.Put(ctx, file.Path, strings.NewReader("a\nb\n"), 4))
+	file, err := worker.NewTask(ingest.Lease.Lease, store, ingest).Upload(ctx, "0.txt", strings.NewReader("a\nb\n"), 4)
+	check(err)
+	file.Rows, file.MinKey, file.MaxKey = 2, []byte("a"), []byte("b")
 	_, err = ingest.CommitSequence(ctx, "writer-1", last+1, &tampv1.Run{Partition: "eu", Files: []*tampv1.File{file}})
 	check(err)
 

@@ -119,6 +119,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Cheaper requests](real-files.md) | What made small objects cheaper, in the S3 client and the local store? |
 | [Lanes](lanes.md) | How does one table use many of a store's ranges of keys? |
 | [Moving large files](moving-large-files.md) | How do inputs and outputs travel, and what is left of a merge's cost? |
+| [One write for each name](one-write-for-each-name.md) | What is done about a write that got no answer? |
 | [Waiting for a distant store](waiting-for-a-distant-store.md) | What do workers and commands do while the store answers? |
 | [Frames without a search](frames-without-a-search.md) | How much of Zstandard's work does a Parquet merge need? |
 | [What Parquet still costs](what-parquet-still-costs.md) | Why are puts and some merges no faster? |

@@ -2,6 +2,9 @@
 
 One file for each. Models found them all. [The README](../../docs/known-issues.md) lists those that are open.
 
+- [An abandoned upload destroyed a committed file](an-abandoned-upload-destroyed-a-file.md)
+- [Sound files on Garage were called damaged](sound-files-on-garage-were-called-damaged.md)
+- [Init said "ready" after its check of the store had failed](init-said-ready-after-a-failed-check.md)
 - [A Go client's renewals for a lost shard held up its other calls](renewals-for-a-lost-shard-held-up-the-others.md)
 - [A hole in the chain was written over](hole-in-the-chain-was-written-over.md)
 - [A replica that restarted in a second takeover could not adopt its state](a-pinned-segment-was-dropped.md)

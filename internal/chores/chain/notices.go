@@ -10,16 +10,16 @@ import (
 
 // Once a recovery has settled its first link in a shard, it leaves an empty object, its notice:
 //
-//	ROOT/chain/ID/recoveries/SHARD/LINK
+//	ROOT/chain/ID/recoveries/SHARD/LINK.RANDOM
 //
 // So one listing tells a node whether any of its shards may have a successor. A notice decides nothing: a shard that does
 // not own the link only stops relying on that listing, and looks at its own folder.
 
 func (f Folder) notices() string { return fmt.Sprintf("%s%016x/recoveries/", Prefix(f.Root), f.ID) }
 
-// PutNotice says that a recovery has settled a link.
+// PutNotice says that a recovery has settled a link. Each call writes a new name, so that no two writes race.
 func (f Folder) PutNotice(ctx context.Context, link Name) error {
-	return f.Store.Put(ctx, fmt.Sprintf("%s%d/%s", f.notices(), f.Shard, link), strings.NewReader(""), 0)
+	return f.Store.Put(ctx, fmt.Sprintf("%s%d/%s.%016x", f.notices(), f.Shard, link, f.Env.Uint64()), strings.NewReader(""), 0)
 }
 
 // NoticesRange has the notices of all shards.
@@ -29,8 +29,8 @@ func (f Folder) NoticesRange() *tampv1.StoreRange { return &tampv1.StoreRange{Pr
 func (f Folder) NoticesIn(paths []string) (links []Name) {
 	prefix := fmt.Sprintf("%s%d/", f.notices(), f.Shard)
 	for _, path := range paths {
-		if name, isNotice := strings.CutPrefix(path, prefix); isNotice && Name(name).Valid() {
-			links = append(links, Name(name))
+		if name, isNotice := strings.CutPrefix(path, prefix); isNotice && Name(markOf(name)).Valid() {
+			links = append(links, Name(markOf(name)))
 		}
 	}
 	return links
