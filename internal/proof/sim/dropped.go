@@ -8,10 +8,11 @@ import (
 )
 
 // resumeDropped resumes deleting in the dropped tables that a recovery has paused, as "tamp resume --all --deleting" does.
-func (o *operator) resumeDropped() {
-	for _, g := range o.groups {
-		h := o.leaderOf(g)
-		if o.resuming.underWay() || h == nil || len(h.shard.Catalog().Incarnations()) < 2 || h.shard.Catalog().RefuseWrite() != nil {
+// It waits for its last call, and returns the latest.
+func (w *world) resumeDropped(last *task) *task {
+	for _, g := range w.groups {
+		h := w.leaderOf(g)
+		if last.underWay() || h == nil || len(h.shard.Catalog().Incarnations()) < 2 || h.shard.Catalog().RefuseWrite() != nil {
 			continue
 		}
 		var resumes []*wire.Command
@@ -24,10 +25,11 @@ func (o *operator) resumeDropped() {
 		if len(resumes) == 0 {
 			continue
 		}
-		o.reach("deleting resumed in a dropped table")
-		o.resuming = o.operate("resuming dropped tables", func(ctx context.Context, a agent) error {
+		w.reach("deleting resumed in a dropped table")
+		last = w.operate("resuming dropped tables", func(ctx context.Context, a agent) error {
 			_, err := a.Log(ctx, g.id, resumes...)
 			return err
 		})
 	}
+	return last
 }

@@ -87,7 +87,7 @@ func (o *operator) create(spec *tampv1.TableSpec) {
 func (o *operator) rest() {
 	o.after(o.between(0, 300*ms), func() {
 		o.finishOverride()
-		o.resumeDropped()
+		o.resuming = o.resumeDropped(o.resuming)
 		switch spec := o.anyTable(); {
 		case o.weather.operating > 0 || o.plan.idleOperator:
 		case o.plan.overrides && o.pausedByOverride() != nil:

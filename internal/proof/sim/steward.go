@@ -18,7 +18,7 @@ import (
 // It revokes credentials and drops tables, and keeps each table there and unpaused.
 type steward struct {
 	*client
-	task *task
+	task, resuming *task
 }
 
 func startSteward(c *client) { (&steward{client: c}).rest() }
@@ -26,6 +26,7 @@ func startSteward(c *client) { (&steward{client: c}).rest() }
 func (s *steward) rest() {
 	s.after(s.between(0, 400*ms), func() {
 		s.rest()
+		s.resuming = s.resumeDropped(s.resuming)
 		switch spec := s.anyTable(); {
 		case s.task.underWay():
 		case s.settingsNeedTending():
