@@ -18,11 +18,19 @@ A file that is missing, damaged or forbidden is shown as it is, so that it fails
 **The cost,** in one run on four cores with a local store. A first load of 2,000 small files took 0.4 s, and 1.4 s after a new column. Copying nine files of 470 MB in all took 2.1 s. The next load of each took 0.01 s.
 
 **The limits.** A load waits for this, and a copy is made again every 15 to 30 minutes while the table is read. Without limits, one new column would have the catalog copy terabytes that often.
-So a table of over 10,000 files, or one that needs over 1 GiB of copies, is shown as it is. To refuse it would take every large table from all engines after a new column, though the answers of most are right.
+So at first a table of over 10,000 files, or one that needed over 1 GiB of copies, was shown as it is. To refuse it would take every large table from all engines after a new column, though the answers of most are right.
 
-## An attempt for large tables
+## Large tables
 
-This was built, and left out. Java's engines got a large table's own files. For any other, a load read every footer, and copied the newest faulty files up to 8 GiB.
+A first attempt was built, and left out. Java's engines got a large table's own files. For any other, a load read every footer, and copied the newest faulty files up to 8 GiB.
 Each older one's entry named a missing object, whose name gave the remedy, so only the queries that needed it failed. The remedy was a flag that had workers rewrite those files, since a forced merge leaves a lone run alone.
 
-Its unit tests passed, and pyiceberg's `!=` was right on a table of 10,001 files. But two wider runs with real engines timed out. By the files that they left, both hung at that flag, with nothing rewritten. The cause was not traced, and files must not be barred with no remedy.
+Its unit tests passed, and pyiceberg's `!=` was right on a table of 10,001 files. But two wider runs with real engines timed out. By the files that they left, both hung at that flag, with nothing rewritten. Files must not be barred with no remedy.
+
+**The hang.** That attempt's code was not kept, so it was built again. The flag submits each faulty run as a job of its own, as publishing does. The catalog took such a job only while a table was *being* published, and otherwise refused it as a conflict.
+The command takes a conflict to mean that some merge already has the run, so it waited for ever, with nothing rewritten. With the catalog's old rule put back, the new flag hangs in just that way.
+
+**The fix.** From level 5, any published table takes single runs as jobs, and below that the flag is refused. In a table with the safe defaults, a load by any engine but Java's reads every footer, copies the newest faulty files up to 1 GiB, and bars the rest.
+A table from before level 5 is shown as before, so that an upgrade stops no reader.
+
+**The cost.** A catalog's first such load of a large table reads one footer for each file, and so does its first after each new column. After a new column, pyiceberg's queries of older windows fail until `--iceberg-rewrite` has run. Rewriting by itself, at each new column, is not built.

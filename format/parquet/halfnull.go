@@ -1,6 +1,7 @@
 package parquet
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/parquet-go/parquet-go/encoding/thrift"
@@ -9,8 +10,11 @@ import (
 	"github.com/quarrystone/tamp/format/parquet/internal/column"
 )
 
-// iceberg-go 0.7 takes a chunk of which exactly half is null for all null, and skips it. So in a published table such a chunk has
-// no statistics. parquet-go's footer always has them. These types have the fields that an output sets, and can do without.
+// Two kinds of sound statistics make an engine skip rows that pass its filter. iceberg-go 0.7 takes a chunk of which exactly half
+// is null for all null. pyarrow takes the bounds -0 and +0 of a chunk of zeros for the constant -0, which "IN (0.0, 7.0)" does not
+// match. So in a published table such chunks have no statistics.
+//
+// parquet-go's footer always has them. These types have the fields that an output sets, and can do without.
 
 type sparseFooter struct {
 	Version      int32                `thrift:"1,required"`
@@ -54,13 +58,22 @@ type sparseChunk struct {
 	ColumnIndexLength int32 `thrift:"7,optional"`
 }
 
-// ErrHalfNull is the cause of an error of [CheckPublished] if the file has no other fault.
-var ErrHalfNull = unfit("a row group's statistics say that half of it is null, so iceberg-go 0.7 would skip it")
+// ErrHalfNull is the cause of an error of [CheckPublished] if the file has no other fault than such statistics.
+var ErrHalfNull = unfit("a row group's statistics say that half of it is null, or that all of it is zero, so some Iceberg engine would skip it")
 
-func (in *input) checkHalfNulls() error {
+// misleads reports whether a chunk's statistics are of either kind.
+func misleads(stored footer.Type, values int64, statistics *footer.Statistics) bool {
+	isZero := func(bound []byte) bool { // Of either sign, which is the top bit of the last byte.
+		return len(bound) > 0 && bound[len(bound)-1]&0x7f == 0 && len(bytes.Trim(bound[:len(bound)-1], "\x00")) == 0
+	}
+	onlyZeros := isZero(statistics.MinValue) && isZero(statistics.MaxValue) || isZero(statistics.Min) && isZero(statistics.Max)
+	return values > 0 && 2*statistics.NullCount == values || onlyZeros && (stored == footer.Float || stored == footer.Double)
+}
+
+func (in *input) checkStatistics() error {
 	for group := range in.groups {
 		for _, leaf := range in.leaves {
-			if chunk := in.chunk(group, leaf); chunk.NumValues > 0 && 2*chunk.Statistics.NullCount == chunk.NumValues {
+			if chunk := in.chunk(group, leaf); misleads(chunk.Type, chunk.NumValues, &chunk.Statistics) {
 				return fmt.Errorf("column %q: %w", leaf.path, ErrHalfNull)
 			}
 		}
@@ -68,8 +81,8 @@ func (in *input) checkHalfNulls() error {
 	return nil
 }
 
-// withoutHalfNullStatistics takes an output's encoded footer.
-func withoutHalfNullStatistics(encoded []byte) ([]byte, error) {
+// withoutMisleadingStatistics takes an output's encoded footer.
+func withoutMisleadingStatistics(encoded []byte) ([]byte, error) {
 	var metadata sparseFooter
 	if err := thrift.Unmarshal(new(thrift.CompactProtocol), encoded, &metadata); err != nil {
 		return nil, err
@@ -77,7 +90,7 @@ func withoutHalfNullStatistics(encoded []byte) ([]byte, error) {
 	changed := false
 	for _, group := range metadata.RowGroups {
 		for i := range group.Columns {
-			if chunk := &group.Columns[i].MetaData; chunk.Statistics != nil && 2*chunk.Statistics.NullCount == chunk.NumValues {
+			if chunk := &group.Columns[i].MetaData; chunk.Statistics != nil && misleads(chunk.Type, chunk.NumValues, chunk.Statistics) {
 				chunk.Statistics, changed = nil, true
 			}
 		}

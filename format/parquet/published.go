@@ -22,7 +22,7 @@ func CheckPublished(ctx context.Context, table *tampv1.TableSpec, file io.Reader
 	if err != nil {
 		return err
 	}
-	return cmp.Or(checkPublished(table, c.table, own, in), in.checkHalfNulls())
+	return cmp.Or(checkPublished(table, c.table, own, in), in.checkStatistics())
 }
 
 func checkPublished(spec *tampv1.TableSpec, table, file *columns.Schema, in *input) error {

@@ -24,7 +24,7 @@ func (w *Writer) CheckForEngines(file io.ReaderAt, size int64) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(in.checkPortable(), in.checkHalfNulls()); err != nil {
+	if err := errors.Join(in.checkPortable(), in.checkStatistics()); err != nil {
 		return unfitError{err}
 	}
 	has := map[string]bool{}

@@ -74,8 +74,9 @@ type tableAlterCmd struct {
 	Merging     *string `enum:"on,paused" placeholder:"on|paused" group:"Changes" help:"Pause or resume the granting of the table's jobs."`
 	Deleting    *string `enum:"on,paused" placeholder:"on|paused" group:"Changes" help:"Pause or resume the deleting of its replaced files."`
 
-	icebergFlags `group:"Changes"`
-	NoIceberg    bool `commandLineOnly:"" xor:"iceberg" group:"Changes" help:"Stop publishing the table."`
+	icebergFlags   `group:"Changes"`
+	IcebergRewrite bool `commandLineOnly:"" help:"With --iceberg: have workers rewrite the files that some engine would misread, such as those that lack a newer column, and wait for that."`
+	NoIceberg      bool `commandLineOnly:"" xor:"iceberg" group:"Changes" help:"Stop publishing the table."`
 
 	connectFlags
 	jsonFlag
@@ -95,6 +96,8 @@ func (c *tableAlterCmd) Run(ctx context.Context, out *console) error {
 	published, err := c.change()
 	if request.Iceberg = published; err != nil {
 		return err
+	} else if c.IcebergRewrite && !c.Iceberg {
+		return usagef("--iceberg-rewrite goes with --iceberg")
 	} else if c.NoIceberg {
 		request.Iceberg = &tampv1.IcebergChange{Off: true}
 	}
@@ -105,6 +108,9 @@ func (c *tableAlterCmd) Run(ctx context.Context, out *console) error {
 		table, err := conn.AlterTable(altering, request)
 		if err == nil && c.Iceberg {
 			table, err = finishPublishing(ctx, conn, out, table)
+		}
+		if err == nil && c.IcebergRewrite {
+			table, err = rewriteForEngines(ctx, conn, out, table)
 		}
 		if err != nil {
 			return err

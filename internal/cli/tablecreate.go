@@ -41,7 +41,7 @@ func (c *tableCreateCmd) Run(ctx context.Context, out *console) error {
 	if published, err := c.change(); err != nil {
 		return err
 	} else if published != nil {
-		spec.Iceberg = &tampv1.Iceberg{KeepMs: published.KeepMs, Tags: published.Tags}
+		spec.Iceberg = &tampv1.Iceberg{KeepMs: published.KeepMs, Tags: published.Tags, BlindAppends: published.GetBlindAppends()}
 	}
 	f, notBuiltIn := builtin.Of(spec)
 	if notBuiltIn == nil {

@@ -15,33 +15,39 @@ import (
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format/parquet"
 	"github.com/quarrystone/tamp/internal/remote"
+	"github.com/quarrystone/tamp/internal/wire"
 	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
 
 type icebergFlags struct {
-	Iceberg     bool         `commandLineOnly:"" xor:"iceberg" help:"Let Iceberg's engines read this append-only Parquet table, through \"tamp iceberg\"."`
-	IcebergKeep milliseconds `placeholder:"TIME" help:"With --iceberg: how long an engine may read what it has loaded, up to a week. At first 1h."`
-	IcebergTags *uint32      `placeholder:"N" help:"With --iceberg: how many of the newest backups are tags, for time travel. At first 0."`
+	Iceberg             bool         `commandLineOnly:"" xor:"iceberg" help:"Let Iceberg's engines read this append-only Parquet table, through \"tamp iceberg\"."`
+	IcebergKeep         milliseconds `placeholder:"TIME" help:"With --iceberg: how long an engine may read what it has loaded, up to a week. At first 1h."`
+	IcebergTags         *uint32      `placeholder:"N" help:"With --iceberg: how many of the newest backups are tags, for time travel. At first 0."`
+	IcebergBlindAppends *bool        `negatable:"" help:"With --iceberg: engines' appends never conflict with each other, so two upserts can insert the same key."`
 }
 
 // change returns nil if no flag was given.
 func (f icebergFlags) change() (*tampv1.IcebergChange, error) {
 	switch {
 	case f.Iceberg:
-		return &tampv1.IcebergChange{KeepMs: uint64(f.IcebergKeep), Tags: f.IcebergTags}, nil
+		return &tampv1.IcebergChange{KeepMs: uint64(f.IcebergKeep), Tags: f.IcebergTags, BlindAppends: f.IcebergBlindAppends}, nil
 	case f != icebergFlags{}:
-		return nil, usagef("--iceberg-keep and --iceberg-tags go with --iceberg")
+		return nil, usagef("--iceberg-keep, --iceberg-tags and --iceberg-blind-appends go with --iceberg")
 	}
 	return nil, nil
 }
 
-func describeIceberg(settings *tampv1.Iceberg) string {
+func describeIceberg(spec *tampv1.TableSpec) string {
+	settings, blind := spec.GetIceberg(), ""
+	if settings.GetBlindAppends() || !spec.GetSafeDefaults() {
+		blind = "; blind appends"
+	}
 	if settings.GetUnchecked() != 0 {
 		return `not yet published; run "tamp table alter --iceberg" again`
 	}
-	return fmt.Sprintf("published; a load lasts %v; %s", milliseconds(settings.GetKeepMs()), words.Plural(uint64(settings.GetTags()), "tag"))
+	return fmt.Sprintf("published; a load lasts %v; %s%s", milliseconds(settings.GetKeepMs()), words.Plural(uint64(settings.GetTags()), "tag"), blind)
 }
 
 // A publication checks the files that a table had before it was published, and has workers rewrite those that engines would misread.
@@ -50,6 +56,10 @@ type publication struct {
 	out   *console
 	store worker.Store
 	table string
+	// mends is set for a table that is already published. Only its runs up to the position through are looked at, so that
+	// writers cannot keep the command from ending.
+	mends   bool
+	through uint64
 
 	mu sync.Mutex
 	// misfits has every file that was checked, with nil for one that is fit.
@@ -61,16 +71,29 @@ type publication struct {
 // So many of its jobs wait at once.
 const maxRewrites = 1000
 
-func finishPublishing(ctx context.Context, conn *connection, out *console, table *tampv1.Table) (_ *tampv1.Table, err error) {
+func finishPublishing(ctx context.Context, conn *connection, out *console, table *tampv1.Table) (*tampv1.Table, error) {
 	if table.GetSpec().GetIceberg().GetUnchecked() == 0 {
 		return table, nil
 	}
-	store, err := openStore(conn.Node)
+	return (&publication{connection: conn, out: out, table: table.Spec.Name}).run(ctx)
+}
+
+// rewriteForEngines has workers rewrite the files of a published table that would otherwise need stand-ins.
+func rewriteForEngines(ctx context.Context, conn *connection, out *console, table *tampv1.Table) (*tampv1.Table, error) {
+	// Such a shard refuses each job as a conflict, which would pass for a merge that is doing the work.
+	if slices.ContainsFunc(conn.Node.GetShards(), func(s *tampv1.ShardStatus) bool { return s.GetLevel() != 0 && s.GetLevel() < wire.Level5 }) {
+		return nil, errors.New(`--iceberg-rewrite needs level 5: upgrade every member, and run "tamp upgrade finish"`)
+	}
+	return (&publication{connection: conn, out: out, table: table.Spec.Name, mends: true}).run(ctx)
+}
+
+func (p *publication) run(ctx context.Context) (*tampv1.Table, error) {
+	store, err := openStore(p.Node)
 	if err != nil {
 		return nil, err
 	}
 	defer store.Close()
-	p := &publication{connection: conn, out: out, store: store, table: table.Spec.Name, misfits: map[string]error{}, rewriting: map[uint64]string{}}
+	p.store, p.misfits, p.rewriting = store, map[string]error{}, map[uint64]string{}
 	for reported := 0; ; {
 		began := time.Now()
 		table, left, err := p.step(ctx)
@@ -79,14 +102,21 @@ func finishPublishing(ctx context.Context, conn *connection, out *console, table
 		}
 		if left > reported {
 			reported = left
-			fmt.Fprintf(out.stderr, "tamp: waiting for workers to rewrite %s with the table's field ids\n", words.Plural(left, "run"))
+			fmt.Fprintf(p.out.stderr, "tamp: waiting for workers to rewrite %s with the table's field ids and columns\n", words.Plural(left, "run"))
 		}
 		select {
 		case <-time.After(min(max(200*time.Millisecond, time.Since(began)), 10*time.Second)):
 		case <-ctx.Done():
-			return nil, fmt.Errorf("the table is not yet published; repeat the command to go on: %w", ctx.Err())
+			return nil, fmt.Errorf("%s; repeat the command to go on: %w", p.unfinished(), ctx.Err())
 		}
 	}
+}
+
+func (p *publication) unfinished() string {
+	if p.mends {
+		return "some files are not yet rewritten"
+	}
+	return "the table is not yet published"
 }
 
 // step returns how many runs are left to rewrite. If only the last change fails, it returns a table with the error.
@@ -99,7 +129,12 @@ func (p *publication) step(ctx context.Context) (_ *tampv1.Table, left int, _ er
 	}
 	defer snapshot.Close()
 	unchecked := snapshot.Table.Spec.GetIceberg().GetUnchecked()
-	if unchecked == 0 {
+	if p.mends {
+		if p.through == 0 && len(snapshot.Runs) > 0 {
+			p.through = slices.MaxFunc(snapshot.Runs, func(a, b *tampv1.Run) int { return cmp.Compare(a.Position, b.Position) }).Position
+		}
+		snapshot.Runs = slices.DeleteFunc(snapshot.Runs, func(run *tampv1.Run) bool { return run.Position > p.through })
+	} else if unchecked == 0 {
 		return snapshot.Table, 0, nil
 	}
 	if err := p.check(ctx, snapshot); err != nil {
@@ -108,9 +143,11 @@ func (p *publication) step(ctx context.Context) (_ *tampv1.Table, left int, _ er
 	unfit := slices.DeleteFunc(snapshot.Runs, func(run *tampv1.Run) bool { return p.mayStay(snapshot.Table, run) })
 	if len(unfit) > 0 {
 		if err := p.rewrite(ctx, snapshot.Table, unfit[:min(len(unfit), maxRewrites)]); err != nil {
-			return nil, 0, fmt.Errorf("the table is not yet published: %w", err)
+			return nil, 0, fmt.Errorf("%s: %w", p.unfinished(), err)
 		}
 		return snapshot.Table, len(unfit), nil
+	} else if p.mends {
+		return snapshot.Table, 0, nil
 	}
 	altering, cancel := p.Bound(ctx)
 	defer cancel()
@@ -134,7 +171,7 @@ func (p *publication) check(ctx context.Context, snapshot *client.Snapshot) erro
 	group.SetLimit(parallelInspections)
 	for _, file := range fresh {
 		group.Go(func() error {
-			err := parquet.CheckPublished(ctx, snapshot.Table.Spec, task.ReaderAt(ctx, file), int64(file.Bytes))
+			err := p.checkFile(ctx, task, file)
 			if (err == nil || errors.Is(err, parquet.ErrHalfNull)) && strings.ContainsAny(file.Path, "#?%") {
 				err = fmt.Errorf("engines take its path for a URI, in which #, ? and %% have other meanings: %w", worker.ErrUnfit)
 			}
@@ -152,9 +189,20 @@ func (p *publication) check(ctx context.Context, snapshot *client.Snapshot) erro
 	return group.Wait()
 }
 
-// mayStay passes half nulls that no rewrite will mend, as an earlier release's does not. The catalog refuses the one engine that misreads them.
+func (p *publication) checkFile(ctx context.Context, task *worker.Task, file *tampv1.File) error {
+	if !p.mends {
+		return parquet.CheckPublished(ctx, task.Table, task.ReaderAt(ctx, file), int64(file.Bytes))
+	}
+	w, err := parquet.NewWriter(task.Table, task)
+	if err != nil {
+		return err
+	}
+	return w.CheckForEngines(task.ReaderAt(ctx, file), int64(file.Bytes))
+}
+
+// mayStay passes misleading statistics that no rewrite will mend, as an earlier release's does not. Such a file gets a stand-in.
 func (p *publication) mayStay(table *tampv1.Table, run *tampv1.Run) bool {
-	lenient := table.GetMergingPaused() || p.wasRewritten(run)
+	lenient := !p.mends && (table.GetMergingPaused() || p.wasRewritten(run))
 	return !slices.ContainsFunc(run.Files, func(file *tampv1.File) bool {
 		misfit := p.misfits[file.Path]
 		return misfit != nil && (!lenient || !errors.Is(misfit, parquet.ErrHalfNull))

@@ -26,52 +26,70 @@ import (
 // A snapshot that is dated later would, once it is forgotten, make other writers' seem too old.
 const maxClockLead = time.Minute
 
-// append commits the rows of some snapshots in one ingest, apart from those that an earlier request has committed.
-func (s *Server) append(ctx context.Context, c *caller, table *tampv1.Table, snapshots []snapshot) error {
-	ctx, cancel := context.WithTimeout(ctx, MaxRequestTime)
+// append commits the rows of the snapshots that an ingest has claimed, together with any new columns.
+func (s *Server) append(ctx context.Context, c *caller, ingest *client.Ingest, table *tampv1.Table, snapshots []snapshot, v verdict) error {
+	lease := ingest.Lease.Lease
+	if v.declaration != nil {
+		lease = proto.CloneOf(lease)
+		lease.Table.FormatOptions, lease.Table.Schema = v.declaration.Columns.GetFormatOptions(), v.declaration.Columns.GetSchema()
+	}
+	// No earlier request can commit now, so until this one tries, a failure has changed nothing.
+	runs, err := s.convert(ctx, ingest, lease, table, snapshots)
+	if err != nil || len(runs) == 0 && v.declaration == nil {
+		return blameEngine(err)
+	}
+	ctx, cancel := bounded(ctx)
 	defer cancel()
-	ingest, snapshots, err := claim(ctx, c, table, snapshots)
+	if v.declaration != nil {
+		if err := declareWithRows(ctx, c, ingest, table, v.declaration); err != nil {
+			return err
+		}
+	}
+	if appendsBlindly(table) {
+		_, err = ingest.Commit(ctx, runs...)
+	} else {
+		_, err = ingest.CommitGuarded(ctx, v.readVersion, runs...)
+	}
+	switch {
+	case err == nil:
+		return nil
+	case client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_INVALID):
+		return badRequest("the append is refused: %v", err)
+	case client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_CONFLICT):
+		return errMainChanged
+	case client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_LATE) && ingest.Declares():
+		if changed := checkSameColumns(ctx, c, table); isConflict(changed) {
+			return refuseAppends(ctx, c, table, snapshots, changed)
+		}
+	}
+	return outcomeUnknown(err) // Even a late one may have made way for a repeat.
+}
+
+// declareWithRows has an ingest's commit carry new columns. That commit is late if others are added after this.
+func declareWithRows(ctx context.Context, c *caller, ingest *client.Ingest, table *tampv1.Table, declaration *tampv1.DeclareSchemaRequest) error {
+	answer, err := ingest.Declare(ctx, declaration)
 	if err != nil {
 		return err
 	}
-	defer ingest.Close()
-	// No earlier request can commit now, so until this one tries, a failure has changed nothing.
-	runs, err := s.convert(ctx, ingest, ingest.Lease.Lease, table, snapshots)
-	if err != nil || len(runs) == 0 {
-		return blameEngine(err)
+	// Below level 5 the columns are declared by now, so the table has changed in any case.
+	if table.GetSpec().GetSafeDefaults() || ingest.Declares() || answer.GetMisfit() != "" {
+		if err := checkSameColumns(ctx, c, table); err != nil {
+			return err
+		}
 	}
-	ctx, cancel = bounded(ctx)
-	defer cancel()
-	if _, err = ingest.Commit(ctx, runs...); client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_INVALID) {
-		return badRequest("the append is refused: %v", err)
-	} else if err != nil {
-		return outcomeUnknown(err) // Even a late one may have made way for a repeat.
+	if answer.GetMisfit() != "" {
+		return unsupported("the schema was not changed: %s", answer.GetMisfit())
 	}
 	return nil
 }
 
-// rehearse looks for what would refuse an append once its table had some columns, which cannot be taken back. Its uploads are orphans.
-func (s *Server) rehearse(ctx context.Context, c *caller, table *tampv1.Table, columns *tampv1.TableSpec, snapshots []snapshot) error {
-	ctx, cancel := context.WithTimeout(ctx, MaxRequestTime)
-	defer cancel()
-	ingest, snapshots, err := claim(ctx, c, table, snapshots)
-	if err != nil {
-		return err
+// checkSameColumns returns a conflict if a table's columns have changed since a commit was judged.
+func checkSameColumns(ctx context.Context, c *caller, judged *tampv1.Table) error {
+	now, err := c.GetTable(ctx, judged.GetSpec().GetName())
+	if err == nil && (now.GetSpec().GetFormatOptions() != judged.GetSpec().GetFormatOptions() || now.GetSpec().GetSchema() != judged.GetSpec().GetSchema()) {
+		return requirementFailed("the table's schema has changed; load the table again")
 	}
-	defer ingest.Close()
-	lease := proto.CloneOf(ingest.Lease.Lease)
-	lease.Table.FormatOptions, lease.Table.Schema = columns.GetFormatOptions(), columns.GetSchema()
-	runs, err := s.convert(ctx, ingest, lease, table, snapshots)
-	if err != nil || table.GetRetention() == nil {
-		return blameEngine(err)
-	}
-	first, _ := table.GetJoining().HomeOf("", table.GetRetention().GetCutoff())
-	for _, run := range runs {
-		if run.GetWindow() < first {
-			return badRequest("the append is refused: window %d has expired, and the table's retention keeps those from %d on", run.GetWindow(), first)
-		}
-	}
-	return nil
+	return err
 }
 
 // blameEngine takes the error of a conversion.
@@ -150,7 +168,7 @@ func claimEach(ctx context.Context, ingest *client.Ingest, snapshots []snapshot)
 	return fresh, nil
 }
 
-// convert stores the staged rows as the table's own files.
+// convert stores the staged rows as the table's own files. They must lie in a staging folder of the table that is given.
 func (s *Server) convert(ctx context.Context, ingest *client.Ingest, lease *tampv1.Lease, table *tampv1.Table, snapshots []snapshot) ([]*tampv1.Run, error) {
 	bucket, err := s.bucketAt(ingest.Location())
 	if err != nil {

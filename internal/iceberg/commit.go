@@ -2,54 +2,16 @@ package iceberg
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"net/http"
-	"regexp"
 	"slices"
 	"time"
 
+	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/iceberg/metadata"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
-
-type commitRequest struct {
-	Requirements []struct {
-		Type     string `json:"type"`
-		UUID     string `json:"uuid"`
-		Ref      string `json:"ref"`
-		SchemaID int64  `json:"current-schema-id"`
-	} `json:"requirements"`
-	Updates []update `json:"updates"`
-}
-
-type update struct {
-	Action   string          `json:"action"`
-	UUID     string          `json:"uuid"`
-	Schema   *metadata.Type  `json:"schema"`
-	SchemaID int             `json:"schema-id"`
-	Ref      string          `json:"ref-name"`
-	Head     int64           `json:"snapshot-id"`
-	Snapshot snapshot        `json:"snapshot"`
-	Spec     metadata.Layout `json:"spec"`
-	Order    metadata.Layout `json:"sort-order"`
-}
-
-// A snapshot is one that an engine has made.
-type snapshot struct {
-	ID      int64             `json:"snapshot-id"`
-	Parent  int64             `json:"parent-snapshot-id"`
-	UnixMs  int64             `json:"timestamp-ms"`
-	List    string            `json:"manifest-list"`
-	Summary map[string]string `json:"summary"`
-}
-
-// A change is what a commit asks of Tamp.
-type change struct {
-	schema  *metadata.Type
-	appends []snapshot
-	// knownSchema is the id of the one that the engine had, if it says.
-	knownSchema *int64
-}
 
 func commitFailed(reason string) *failure {
 	return &failure{http.StatusConflict, "CommitFailedException", reason}
@@ -67,33 +29,24 @@ func (s *Server) commit(r *request) error {
 	if err := r.decode(&body); err != nil {
 		return err
 	}
-	found, err := r.table()
-	if err != nil && slices.ContainsFunc(body.Updates, func(u update) bool { return u.Action == "add-snapshot" }) {
-		return unclaimed(err)
-	} else if err != nil {
-		return err
-	}
-	wanted, err := body.change(metadata.UUID(found))
-	if err == nil {
-		err = body.checkLayouts(found)
-	}
-	if err == nil && (wanted.schema != nil || wanted.appends != nil) {
-		before := found
-		if found, err = s.declareColumns(r, found, wanted); err == nil && found.GetId() != before.GetId() {
-			err = errDropped
-		}
-		if err != nil && wanted.appends != nil {
-			return refuseAppends(r.Context(), r.caller, before, wanted.appends, err)
-		}
-	}
-	if err == nil && wanted.appends != nil {
-		err = s.append(r.Context(), r.caller, found, wanted.appends)
+	ctx, cancel := context.WithTimeout(r.Context(), MaxRequestTime)
+	defer cancel()
+	var table *tampv1.Table
+	wanted, err := body.change()
+	switch {
+	case err != nil:
+	case wanted.creates:
+		table, err = s.commitCreation(ctx, r, wanted)
+	case wanted.appends != nil:
+		table, err = s.commitAppends(ctx, r, wanted)
+	default:
+		table, err = s.commitSchema(ctx, r, wanted)
 	}
 	if err != nil {
 		return err
 	}
-	answer, shown, err := s.load(r.Context(), r.caller, found, time.Now(), r.needsDecoy())
-	if err == nil && metadata.UUID(shown) != metadata.UUID(found) {
+	answer, shown, err := s.load(ctx, r.caller, table, time.Now(), r.engine())
+	if err == nil && metadata.UUID(shown) != metadata.UUID(table) {
 		err = errChanged // A recovery may have lost the commit since.
 	}
 	if err != nil {
@@ -102,132 +55,109 @@ func (s *Server) commit(r *request) error {
 	return r.send(http.StatusOK, answer)
 }
 
-// change does not hold an append to its parent snapshot, nor to the schema, spec or order that its writer knew. Its rows are
-// checked against the table as it is, and a new schema must have all of the present one.
-func (c *commitRequest) change(uuid string) (wanted change, _ error) {
-	creates := false
-	for _, required := range c.Requirements {
-		switch required.Type {
-		case "assert-create":
-			creates = true
-		case "assert-table-uuid":
-			if !metadata.MayBeOneTable(uuid, required.UUID) {
-				return wanted, errDropped
-			} else if required.UUID != uuid {
-				return wanted, &failure{http.StatusInternalServerError, "CommitStateUnknownException",
-					"the cluster was taken over or restored, so this request changed nothing, though an earlier copy of it may have: load the table again"}
-			}
-		case "assert-ref-snapshot-id":
-			if required.Ref != "main" {
-				return wanted, unsupported("a Tamp table has no branch but main")
-			}
-		case "assert-current-schema-id":
-			wanted.knownSchema = cmp.Or(wanted.knownSchema, &required.SchemaID)
-		case "assert-last-assigned-field-id", "assert-last-assigned-partition-id", "assert-default-spec-id", "assert-default-sort-order-id":
-		default:
-			return wanted, unsupported("Tamp cannot check the requirement %.100q", required.Type)
+// A verdict is what a commit comes to, once its requirements hold in some state of its table.
+type verdict struct {
+	// readVersion is the version of the table on which the commit is based.
+	readVersion uint64
+	// declaration is nil unless the table's columns must change.
+	declaration *tampv1.DeclareSchemaRequest
+}
+
+// judge compares a commit with a table, and changes nothing.
+func (s *Server) judge(ctx context.Context, c *caller, table *tampv1.Table, wanted *change) (v verdict, _ error) {
+	shape, err := metadata.ShapeOf(table.GetSpec())
+	if err != nil {
+		return v, err
+	}
+	after, misfit := shape.Schema, error(nil)
+	if wanted.schema != nil {
+		after, misfit = shape.WithColumns(wanted.schema)
+	}
+	v.readVersion, err = s.checkRequirements(ctx, c, table, shape, wanted)
+	// In a table with blind appends, a request whose columns are all there may be a repeat, and is not told that it failed.
+	if isRepeat := appendsBlindly(table) && wanted.schema != nil && after == shape.Schema && isConflict(err); isRepeat && misfit != nil {
+		return v, outcomeUnknown(fmt.Errorf("the table has changed since it was loaded, and has these columns and others: %w", misfit))
+	} else if err != nil && !isRepeat {
+		return v, err
+	} else if misfit != nil {
+		return v, unsupported("the schema was not changed: %v", misfit)
+	}
+	// An engine writes its files by the schema that it was shown, which may be looser than the table's own.
+	if after != shape.Schema || shape.Looser && (wanted.schema != nil || wanted.appends != nil) {
+		v.declaration = &tampv1.DeclareSchemaRequest{Table: table.GetSpec().GetName(), Id: table.GetId(), Columns: &tampv1.TableSpec{}, AsStored: true}
+		v.declaration.Columns.FormatOptions, v.declaration.Columns.Schema = after.Texts()
+	}
+	return v, nil
+}
+
+func isConflict(err error) bool { return err != nil && failureOf(err).Code == http.StatusConflict }
+
+// commitSchema is for a commit that adds no rows. If the table is altered while it is being judged, it is judged again.
+func (s *Server) commitSchema(ctx context.Context, r *request, wanted *change) (*tampv1.Table, error) {
+	ctx, cancel := bounded(ctx)
+	defer cancel()
+	for {
+		table, err := r.table()
+		if err == nil {
+			err = wanted.checkIdentity(table)
+		}
+		if err != nil {
+			return nil, err
+		}
+		v, err := s.judge(ctx, r.caller, table, wanted)
+		if err != nil || v.declaration == nil {
+			return table, err
+		}
+		v.declaration.Revision = new(table.GetRevision())
+		answer, err := r.caller.DeclareSchema(ctx, v.declaration)
+		if answer.GetMisfit() != "" {
+			return nil, unsupported("the schema was not changed: %s", answer.GetMisfit())
+		} else if !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_CONFLICT) {
+			return table, err
+		}
+		if now, failure := r.table(); failure != nil || now.GetId() == table.GetId() && now.GetRevision() == table.GetRevision() {
+			return nil, cmp.Or(failure, err)
 		}
 	}
-	head, staged := int64(0), false
-	for _, u := range c.Updates {
-		switch {
-		case creates && u.Action == "assign-uuid":
-			staged = u.UUID == uuid
-		case u.Action == "add-schema":
-			wanted.schema = u.Schema
-		case u.Action == "add-snapshot":
-			if err := u.Snapshot.checkAppend(wanted.appends); err != nil {
-				return wanted, err
-			}
-			wanted.appends = append(wanted.appends, u.Snapshot)
-		case u.Action == "set-snapshot-ref" && u.Ref == "main" && wanted.appends != nil:
-			head = u.Head
-		// Statistics are hints, for a snapshot that no load will have. A staged table has the rest already.
-		case u.Action == "set-current-schema" && wanted.schema != nil, u.Action == "set-statistics", creates && stagedAction.MatchString(u.Action):
-		default:
-			return wanted, unsupported("an engine can create a Tamp table, add columns and append to main, and not %.100s; nothing was changed", u.Action)
-		}
+}
+
+// commitAppends commits the rows of some snapshots in one ingest, apart from those that an earlier request has committed.
+func (s *Server) commitAppends(ctx context.Context, r *request, wanted *change) (*tampv1.Table, error) {
+	table, err := r.table()
+	if err != nil {
+		return nil, unclaimed(err)
+	} else if err := wanted.checkIdentity(table); err != nil {
+		return nil, err
 	}
-	if creates && !staged {
-		return wanted, commitFailed("the table exists")
-	} else if n := len(wanted.appends); n > 0 && wanted.appends[n-1].ID != head {
-		return wanted, unsupported("Tamp keeps no snapshot that is not made the head of main; nothing was changed")
+	// The claim comes before the requirements, which a request's own first copy makes false.
+	ingest, fresh, err := claim(ctx, r.caller, table, wanted.appends)
+	if err != nil {
+		return nil, err
 	}
-	return wanted, nil
+	defer ingest.Close()
+	if len(fresh) == 0 {
+		return table, nil
+	}
+	v, err := s.judge(ctx, r.caller, table, wanted)
+	if err == nil {
+		err = s.append(ctx, r.caller, ingest, table, fresh, v)
+	}
+	if isConflict(err) && len(fresh) < len(wanted.appends) {
+		// An engine that heard of a conflict would write the committed snapshots' rows again.
+		err = outcomeUnknown(fmt.Errorf("an earlier request has committed %d of its snapshots, and the others are refused: %w", len(wanted.appends)-len(fresh), err))
+	}
+	return table, err
 }
 
 // checkLayouts refuses a creation whose partitions or order have changed since it was staged.
-func (c *commitRequest) checkLayouts(table *tampv1.Table) error {
-	for _, u := range c.Updates {
-		if u.Action != "add-spec" && u.Action != "add-sort-order" {
-			continue
-		}
-		shape, err := metadata.ShapeOf(table.GetSpec())
-		if err != nil {
-			return err
-		}
-		if u.Action == "add-spec" && !shape.HasSpec(u.Spec) || len(u.Order.Fields) > 0 && !shape.HasOrder(u.Order) {
-			return unsupported(`a table keeps the partitions and order that its creation began with, so %s is refused; nothing was changed. `+
-				`Drop the empty table with "tamp table drop", and give them from the start`, u.Action)
-		}
+func (c *change) checkLayouts(shape *metadata.Shape) error {
+	action := ""
+	if slices.ContainsFunc(c.specs, func(spec metadata.Layout) bool { return !shape.HasSpec(spec) }) {
+		action = "add-spec"
+	} else if slices.ContainsFunc(c.orders, func(order metadata.Layout) bool { return len(order.Fields) > 0 && !shape.HasOrder(order) }) {
+		action = "add-sort-order"
+	} else {
+		return nil
 	}
-	return nil
-}
-
-var (
-	stagedAction = regexp.MustCompile(`^(upgrade-format-version|(add|set-default)-(spec|sort-order)|set-(location|properties))$`)
-	// These only describe a snapshot. Any other entry may be one that its writer will look for, as Flink and Kafka Connect do.
-	plainSummary = regexp.MustCompile(`^(operation|(added|total|manifests)-.*|changed-partition-count|partitions\..*|partition-summaries-included|entries-processed|` +
-		`engine-(name|version)|iceberg-version|app-(id|name)|spark\.app\.id|trino_(query_id|user))$`)
-)
-
-func (s *snapshot) checkAppend(earlier []snapshot) error {
-	if operation := s.Summary["operation"]; operation != "append" {
-		return unsupported(`an engine can only append to a Tamp table, and this is a %.40q; nothing was changed. Tamp merges by itself, and "tamp table" removes rows`, operation)
-	}
-	if n := len(earlier); n > 0 && s.Parent != earlier[n-1].ID {
-		return unsupported("the commit's snapshots do not follow each other; nothing was changed")
-	}
-	for key := range s.Summary {
-		if !plainSummary.MatchString(key) {
-			return unsupported("Tamp keeps no engine's snapshot, so the property %.100q would be lost, and a writer that goes by it could add rows twice; nothing was changed", key)
-		}
-	}
-	return nil
-}
-
-// declareColumns gives a table the schema that an engine wants or, if it names none, the one by which it has written its files.
-func (s *Server) declareColumns(r *request, table *tampv1.Table, wanted change) (*tampv1.Table, error) {
-	shape, err := metadata.ShapeOf(table.GetSpec())
-	if err != nil {
-		return nil, err
-	}
-	after := shape.Schema
-	if wanted.schema != nil {
-		after, err = shape.WithColumns(wanted.schema)
-		if err != nil && after == shape.Schema && wanted.knownSchema != nil && *wanted.knownSchema != int64(shape.SchemaID) {
-			return nil, outcomeUnknown(fmt.Errorf("the table has changed since it was loaded, and has these columns and others: %w", err))
-		} else if err != nil {
-			return nil, unsupported("the schema was not changed, or has changed since it was loaded: %v", err)
-		}
-	}
-	if after == shape.Schema && !shape.Looser {
-		return table, nil
-	}
-	request := &tampv1.DeclareSchemaRequest{Table: table.GetSpec().GetName(), Id: table.GetId(), Columns: &tampv1.TableSpec{}, AsStored: true}
-	request.Columns.FormatOptions, request.Columns.Schema = after.Texts()
-	if after != shape.Schema && wanted.appends != nil {
-		if err := s.rehearse(r.Context(), r.caller, table, request.Columns, wanted.appends); err != nil {
-			return nil, err
-		}
-	}
-	ctx, cancel := bounded(r.Context())
-	defer cancel()
-	answer, err := r.caller.DeclareSchema(ctx, request)
-	if err != nil {
-		return nil, err
-	} else if answer.GetMisfit() != "" {
-		return nil, unsupported("the schema was not changed: %s", answer.GetMisfit())
-	}
-	return r.table()
+	return unsupported("a table keeps the partitions and order that its creation began with, so %s is refused; nothing was changed. Give them from the start", action)
 }

@@ -13,8 +13,10 @@ import (
 )
 
 // show returns a snapshot with stand-ins for the files that some engine would misread.
-func (s *Server) show(ctx context.Context, v *view, own *manifests.Snapshot) (*manifests.Snapshot, error) {
-	return v.standIns.Show(ctx, v.bucket, copier{s, v}, own, v.began)
+func (s *Server) show(ctx context.Context, v *view, own *manifests.Snapshot, e engine) (*manifests.Snapshot, error) {
+	// In a table without the safe defaults nothing is barred, so that an upgrade stops no reader.
+	thorough := !e.isJava && v.table.GetSpec().GetSafeDefaults()
+	return v.standIns.Show(ctx, v.bucket, copier{s, v}, own, v.began, thorough)
 }
 
 type copier struct {
@@ -63,7 +65,7 @@ func (c copier) Copy(ctx context.Context, file *tampv1.File, path string) (*tamp
 	}
 	made, err := w.CopyForEngines(ctx, path, local, local.Size())
 	if err != nil && !isPassing(ctx, err) {
-		c.config.Log.Warn("a file can have no stand-in, so engines get it as it is", "table", c.table.GetSpec().GetName(), "path", file.Path, "error", err)
+		c.config.Log.Warn("a file can have no stand-in", "table", c.table.GetSpec().GetName(), "path", file.Path, "error", err)
 		return nil, nil
 	}
 	return made, err

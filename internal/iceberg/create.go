@@ -17,9 +17,9 @@ type createRequest struct {
 	metadata.Creation
 	Name     string `json:"name"`
 	Location string `json:"location"`
+	Staged   bool   `json:"stage-create"`
 }
 
-// createTable makes even a staged table at once, since an engine needs a folder of the table's for the files that it will commit.
 func (s *Server) createTable(r *request) error {
 	var body createRequest
 	if err := r.decode(&body); err != nil {
@@ -34,31 +34,77 @@ func (s *Server) createTable(r *request) error {
 	} else if body.Location != "" && !strings.HasPrefix(body.Location, home) {
 		return unsupported("Tamp chooses a table's location, so leave it out")
 	}
-	schema, err := body.NewSchema()
+	spec, err := body.spec(name)
 	if err != nil {
 		return badRequest("table %q cannot be created: %v", name, err)
-	}
-	spec := &tampv1.TableSpec{Name: name, Format: parquet.Name, MergeRule: tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, Iceberg: &tampv1.Iceberg{}}
-	spec.FormatOptions, spec.Schema = schema.Texts()
-	if err := r.checkEngine(spec); err != nil {
+	} else if err := r.checkEngine(spec); err != nil {
 		return err
 	}
 	ctx, cancel := bounded(r.Context())
 	defer cancel()
-	// Tamp's own call succeeds if there is such a table, so that it can be repeated.
-	table, err := r.caller.GetTable(ctx, name)
-	exists := err == nil
-	if client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND) {
-		if table, err = r.caller.CreateTable(ctx, spec); err == nil {
-			exists, err = hasOtherCreator(ctx, r.caller, table)
-		}
+	if body.Staged {
+		return s.stage(ctx, r, spec)
 	}
-	if exists || client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_EXISTS) {
-		return &failure{http.StatusConflict, "AlreadyExistsException", "Tamp has a table of that name"}
-	} else if err != nil {
+	table, made, err := createOverUnfinished(ctx, r.caller, spec)
+	if err != nil {
 		return err
+	} else if !made {
+		return errExists
+	}
+	// Tamp's own call succeeds if there is such a table, so that it can be repeated.
+	if rival, err := hasOtherCreator(ctx, r.caller, table); err != nil {
+		return err
+	} else if rival {
+		return errExists
 	}
 	return s.answerWithTable(r, table, time.Now())
+}
+
+var errExists = &failure{http.StatusConflict, "AlreadyExistsException", "Tamp has a table of that name"}
+
+func (c *createRequest) spec(name string) (*tampv1.TableSpec, error) {
+	schema, err := c.NewSchema()
+	if err == nil {
+		schema, err = schema.ForIceberg()
+	}
+	if err == nil {
+		err = schema.CheckIcebergNames()
+	}
+	if err != nil {
+		return nil, err
+	}
+	spec := &tampv1.TableSpec{Name: name, Format: parquet.Name, MergeRule: tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, Iceberg: &tampv1.Iceberg{}}
+	spec.FormatOptions, spec.Schema = schema.Texts()
+	spec.Iceberg.Creation, err = c.Kept(schema)
+	return spec, err
+}
+
+// createUnlessPresent returns the table that has the spec's name, and whether it was absent.
+func createUnlessPresent(ctx context.Context, c *caller, spec *tampv1.TableSpec) (_ *tampv1.Table, made bool, _ error) {
+	for {
+		table, err := c.GetTable(ctx, spec.GetName())
+		if !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND) {
+			return table, false, err
+		}
+		if table, err = c.CreateTable(ctx, spec); !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_EXISTS) {
+			return table, true, err
+		}
+	}
+}
+
+// createOverUnfinished is createUnlessPresent, but takes the name from another creation that has not ended. That one then fails, if it is still running.
+func createOverUnfinished(ctx context.Context, c *caller, spec *tampv1.TableSpec) (_ *tampv1.Table, made bool, _ error) {
+	var tried *tampv1.Table
+	var failure error
+	for {
+		table, made, err := createUnlessPresent(ctx, c, spec)
+		if err != nil || !isUnfinished(table) || table.GetSpec().GetRestoring() == spec.GetRestoring() {
+			return table, made, err
+		} else if failure != nil && table.GetId() == tried.GetId() {
+			return nil, false, failure
+		}
+		tried, failure = table, dropUnfinished(ctx, c, table)
+	}
 }
 
 // creator is a producer whose one commit, of no rows, decides which of several requests has made a table.
@@ -95,10 +141,13 @@ func (s *Server) loadNamespace(r *request) error {
 
 func createNamespace(r *request) error {
 	var body struct {
-		Namespace []string `json:"namespace"`
+		Namespace  []string          `json:"namespace"`
+		Properties map[string]string `json:"properties"`
 	}
 	if err := r.decode(&body); err != nil {
 		return err
+	} else if len(body.Properties) > 0 {
+		return unsupported("a namespace is only the start of its tables' names, so it has no properties; leave them out")
 	}
 	return r.answer(object{"namespace": body.Namespace, "properties": object{}})
 }

@@ -36,5 +36,14 @@ func (r *request) checkEngine(spec *tampv1.TableSpec) error {
 	return err
 }
 
-// needsDecoy reports whether the engine's overwrites could otherwise pass for appends.
-func (r *request) needsDecoy() bool { return strings.HasPrefix(r.UserAgent(), "PyIceberg/") }
+// An engine is what a load needs to know of its caller.
+type engine struct {
+	// needsDecoy says that its overwrites could otherwise pass for appends.
+	needsDecoy bool
+	// isJava says that it uses Iceberg's Java library, as Trino does. That reads a file rightly or fails, even with no stand-in.
+	isJava bool
+}
+
+func (r *request) engine() engine {
+	return engine{needsDecoy: strings.HasPrefix(r.UserAgent(), "PyIceberg/"), isJava: strings.HasPrefix(r.Header.Get("X-Client-Version"), "Apache Iceberg ")}
+}

@@ -37,7 +37,7 @@ type view struct {
 	shape    *metadata.Shape
 	bucket   manifests.Bucket
 	standIns *manifests.StandIns
-	// snapshot has the table's own files, and shown has those that engines get.
+	// snapshot has the table's own files, and shown has those that the last engine got.
 	snapshot, shown *manifests.Snapshot
 	// storeChecked is when the store was last known to have its manifests.
 	storeChecked time.Time
@@ -56,7 +56,7 @@ func (s *Server) loadTable(r *request) error {
 }
 
 func (s *Server) answerWithTable(r *request, found *tampv1.Table, asked time.Time) error {
-	answer, _, err := s.load(r.Context(), r.caller, found, asked, r.needsDecoy())
+	answer, _, err := s.load(r.Context(), r.caller, found, asked, r.engine())
 	if err != nil {
 		return err
 	}
@@ -64,7 +64,7 @@ func (s *Server) answerWithTable(r *request, found *tampv1.Table, asked time.Tim
 }
 
 // load returns the answer to one, and the table that it shows. Callers that have waited for a turn share the work.
-func (s *Server) load(ctx context.Context, c *caller, found *tampv1.Table, asked time.Time, decoy bool) (_ []byte, _ *tampv1.Table, err error) {
+func (s *Server) load(ctx context.Context, c *caller, found *tampv1.Table, asked time.Time, e engine) (_ []byte, _ *tampv1.Table, err error) {
 	t := s.tables.get(found)
 	if err := t.loading.take(ctx); err != nil {
 		return nil, nil, err
@@ -73,11 +73,11 @@ func (s *Server) load(ctx context.Context, c *caller, found *tampv1.Table, asked
 	// A large table's first load goes on even if its caller gives up, so that a retry gets somewhere.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), MaxRequestTime)
 	defer cancel()
-	for try := 1; t.view == nil || !t.view.began.After(asked); try++ {
-		next, err := s.follow(ctx, c, t, found)
+	for try, ready := 1, false; !ready; try++ {
+		next, err := s.refresh(ctx, c, t, found, asked, e)
 		switch {
 		case err == nil:
-			t.view = next
+			ready = true
 		case try == maxTries:
 			return nil, nil, err
 		case errors.Is(err, errChanged), errors.Is(err, manifests.ErrLost):
@@ -86,12 +86,29 @@ func (s *Server) load(ctx context.Context, c *caller, found *tampv1.Table, asked
 			return nil, nil, err
 		}
 	}
-	tags, err := s.tagsOf(ctx, c, t)
+	tags, err := s.tagsOf(ctx, c, t, e)
 	if err != nil {
 		return nil, nil, err
 	}
-	answer, err := t.answerWith(ctx, tags, decoy)
+	answer, err := t.answerWith(ctx, tags, e)
 	return answer, t.view.table, err
+}
+
+// refresh gives the table a view that is new enough for a request, and that is shown as the request's engine needs it.
+func (s *Server) refresh(ctx context.Context, c *caller, t *table, found *tampv1.Table, asked time.Time, e engine) (*view, error) {
+	if t.view == nil || !t.view.began.After(asked) {
+		next, err := s.follow(ctx, c, t, found)
+		if err != nil {
+			return next, err
+		}
+		t.view = next // So the footers that are read next are remembered, even if this load runs out of time.
+	}
+	next := *t.view
+	shown, err := s.show(ctx, &next, next.snapshot, e)
+	if err == nil {
+		next.shown, t.view = shown, &next
+	}
+	return &next, err
 }
 
 // follow brings the table's view up to date. Even with an error, it returns what it learnt of the table.
@@ -123,7 +140,6 @@ func (s *Server) follow(ctx context.Context, c *caller, t *table, found *tampv1.
 	}
 	if err == nil {
 		next.standIns = old.standIns.In(next.edition, next.shape)
-		next.shown, err = s.show(ctx, next, next.snapshot)
 	}
 	return next, err
 }
@@ -144,14 +160,14 @@ func (s *Server) begin(ctx context.Context, next, old *view, head *tampv1.Listin
 	}
 	switch {
 	case old.snapshot == nil:
-	case metadata.UUID(old.table) != metadata.UUID(next.table), !old.bucket.Location.SameObjects(next.bucket.Location),
+	case old.table.GetId() != next.table.GetId(), metadata.UUID(old.table) != metadata.UUID(next.table), !old.bucket.Location.SameObjects(next.bucket.Location),
 		old.edition.GetKeepMs() < next.edition.GetKeepMs(), // Its manifests would go too soon.
 		old.shape.Key != next.shape.Key, old.shape != next.shape && next.shape.IcebergReads(old.shape.Schema) != nil:
 		return errChanged
 	case next.began.Sub(old.storeChecked) < storeCheckInterval:
 		next.storeChecked = old.storeChecked
 	default:
-		if _, err = next.bucket.Stat(ctx, old.shown.ListPath); errors.Is(err, fs.ErrNotExist) {
+		if _, err = next.bucket.Stat(ctx, cmp.Or(old.shown, old.snapshot).ListPath); errors.Is(err, fs.ErrNotExist) {
 			return manifests.ErrLost
 		}
 	}
@@ -169,9 +185,15 @@ type answer struct {
 	body, withDecoy []byte
 }
 
+type answerKind struct{ hasTags, forJava bool }
+
 // answerWith also stores the metadata, since some engines read it from there. That never has a decoy.
-func (t *table) answerWith(ctx context.Context, tags []metadata.Snapshot, decoy bool) ([]byte, error) {
-	v, last := t.view, &t.answers[min(len(tags), 1)]
+func (t *table) answerWith(ctx context.Context, tags []metadata.Snapshot, e engine) ([]byte, error) {
+	kind := answerKind{len(tags) > 0, e.isJava}
+	if t.answers[kind] == nil {
+		t.answers[kind] = &answer{}
+	}
+	v, last := t.view, t.answers[kind]
 	if last.snapshot != v.shown || last.shape != v.shape || last.edition != v.edition || !slices.Equal(last.tags, tags) {
 		described := v.describe(v.shown.Snapshot, tags)
 		path, err := v.bucket.Write(ctx, v.edition.Path(metadata.UUID(v.table)+".metadata.json"), described)
@@ -181,7 +203,7 @@ func (t *table) answerWith(ctx context.Context, tags []metadata.Snapshot, decoy 
 		*last = answer{snapshot: v.shown, shape: v.shape, edition: v.edition, tags: tags, location: v.bucket.Address(path)}
 		last.body = v.body(last.location, described)
 	}
-	if !decoy {
+	if !e.needsDecoy {
 		return last.body, nil
 	}
 	if last.withDecoy == nil {

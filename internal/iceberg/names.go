@@ -54,7 +54,9 @@ func (r *request) table() (*tampv1.Table, error) {
 }
 
 func checkPublished(table *tampv1.Table) error {
-	if reason := catalog.Unpublished(table.GetSpec()); reason != "" {
+	if isUnfinished(table) {
+		return noTable("the commit that creates the table has not ended")
+	} else if reason := catalog.Unpublished(table.GetSpec()); reason != "" {
 		return noTable(reason)
 	}
 	return nil

@@ -35,8 +35,8 @@ type table struct {
 	loading turn
 	view    *view
 	tags    map[string]*tag
-	// These are the last answer without tags, and the last with some.
-	answers [2]answer
+	// answers has the last answer of each kind.
+	answers map[answerKind]*answer
 
 	// forgetAt is guarded by tables.mu.
 	forgetAt time.Time
@@ -61,7 +61,7 @@ func (all *tables) get(found *tampv1.Table) *table {
 	}
 	t := all.byName[name]
 	if t == nil {
-		t = &table{name: name, granting: make(turn, 1), loading: make(turn, 1)}
+		t = &table{name: name, granting: make(turn, 1), loading: make(turn, 1), answers: map[answerKind]*answer{}}
 		all.byName[name] = t
 	}
 	// None of its manifests can be shared by then.

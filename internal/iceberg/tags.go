@@ -43,7 +43,7 @@ func (g *tag) await(until time.Time) bool {
 
 // tagsOf returns those of the table's view that the caller may see. The backups are asked for after the view's edition was
 // granted, so that keeps their files even if they expire.
-func (s *Server) tagsOf(ctx context.Context, c *caller, t *table) (snapshots []metadata.Snapshot, _ error) {
+func (s *Server) tagsOf(ctx context.Context, c *caller, t *table, e engine) (snapshots []metadata.Snapshot, _ error) {
 	v := t.view
 	ids, err := newestBackups(ctx, c, int(v.table.GetSpec().GetIceberg().GetTags()))
 	if client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_DENIED) {
@@ -73,7 +73,7 @@ func (s *Server) tagsOf(ctx context.Context, c *caller, t *table) (snapshots []m
 			}
 		}
 		if parsed, err := backup.ParseID(id); g.snapshot != nil && err == nil {
-			shown, err := s.show(ctx, v, g.snapshot)
+			shown, err := s.show(ctx, v, g.snapshot, e)
 			if errors.Is(err, manifests.ErrLost) {
 				delete(t.tags, id)
 				continue

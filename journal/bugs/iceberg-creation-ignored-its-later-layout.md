@@ -6,6 +6,6 @@
 
 **Fix.** It compares each with the table's, and refuses the commit if one differs.
 
-**Cost.** Such a creation leaves an empty table, as any failed one does.
+**Cost.** Such a creation fails, though Iceberg allows it.
 
 **Test.** `test_a_creation_keeps_the_layout_that_it_began_with`.

@@ -10,4 +10,6 @@
 
 **Cost.** Those files are converted twice, and the first copies are orphans.
 
+**Since level 5** the columns travel in the commit itself, so the files are converted once, and no change of the table can leave a column.
+
 **Test.** `test_a_refused_append_leaves_no_column`.

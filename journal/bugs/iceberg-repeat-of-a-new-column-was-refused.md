@@ -10,4 +10,6 @@
 
 **Cost.** A drop of a column from a stale load is called unknown too. It changes nothing.
 
+**Since level 5** this holds only in a table with blind appends. In any other, the repeat [fails its requirement](../iceberg-requirements.md).
+
 **Test.** `test_a_late_repeat_of_a_new_column_is_not_told_that_it_failed`.

@@ -1,12 +1,14 @@
-# pyiceberg's IN misses a row group of zeros (open)
+# pyiceberg's IN missed a row group of zeros
 
 **Found by** a model, with pyiceberg 0.11. `v in (0.0, 7.0)` missed a file whose floats were all 0.0, and found its rows after a merge.
 
 **Cause.** Parquet asks for the bounds -0 and +0. pyarrow takes equal bounds for the constant -0, which is not in the set, and skips the row group. Plain Parquet files show it too.
 
-**Attempt.** Outputs of published tables left out such a chunk's statistics, and other such files got stand-ins. Its runs with real engines timed out, with [those for large tables](../stand-ins.md#an-attempt-for-large-tables), so it was left out unproven.
+**Fix.** In a published table, merges and Python's writer leave out such a chunk's statistics, and any other such file gets a stand-in. This was first dropped together with [an attempt for large tables](../stand-ins.md#large-tables), whose hang had nothing to do with it.
 
-**Test.** `test_known_bug_pyicebergs_in_misses_a_file_of_zeros` is expected to fail.
+**Cost.** Engines cannot skip such a chunk by its statistics.
+
+**Test.** `test_pyicebergs_in_finds_a_file_of_zeros`.
 
 ## Infinities of 32 bits
 

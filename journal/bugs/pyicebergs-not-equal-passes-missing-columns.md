@@ -10,6 +10,6 @@
 
 **Cost.** Each catalog reads each file's footer once for each schema, and a load waits for its copies.
 
-**Still open** in a table of over 10,000 files, or with over 1 GiB of such files: `TestKnownBugALargeTableGetsNoStandIns`.
+**In large tables** the fault stayed for one release more. There, [a file that gets no stand-in is now barred](../stand-ins.md#large-tables): `TestAThoroughLoadOfALargeTableShowsNoFileThatIsMisread`, `test_a_rewrite_ends_the_need_for_stand_ins`.
 
 **Test.** `test_no_filter_passes_the_nulls_of_a_file_that_lacks_the_column`, `test_polars_filters_by_a_field_that_a_file_lacks`, `TestStandInsAreSharedUntilTheirEditionEnds`.

@@ -14,7 +14,9 @@ from ._columns import holds, is_unusual_json, is_view, parts_of, plain, stores
 # The numbers of fields in parquet.thrift.
 _FILE_GROUPS, _FILE_ENTRIES, _ENTRY_KEY, _GROUP_CHUNKS, _CHUNK_METADATA, _STATISTICS = 4, 5, 1, 1, 3, 12
 _FILE_ROWS, _COLUMN_INDEX = 3, 6  # The index's length follows its offset.
-_VALUES, _NULL_COUNT = 5, 3
+_TYPE, _VALUES, _NULL_COUNT = 1, 5, 3
+_MAX_VALUE, _MIN_VALUE = 5, 6
+_FLOAT_TYPES = 4, 5
 
 
 def has_unreadable_types(footer: pq.FileMetaData, is_sealed: bool) -> bool:
@@ -110,15 +112,26 @@ def mended_footer(footer: pq.FileMetaData, *, types: bool, bounds: bool, rows: i
     return _thrift.as_footer(metadata)
 
 
-def without_half_null_counts(file: pa.Buffer) -> pa.Buffer:
-    """iceberg-go 0.7 takes a chunk of which exactly half is null for all null, unless it has no statistics."""
+def without_misleading_statistics(file: pa.Buffer) -> pa.Buffer:
+    """Leaves out the statistics that would make an Iceberg engine skip rows which pass its filter."""
     metadata, changed = _thrift.of_footer(pq.read_metadata(pa.BufferReader(file))), False
     for group in metadata[_FILE_GROUPS][1][1]:
         for chunk in (chunk[_CHUNK_METADATA][1] for chunk in group[_GROUP_CHUNKS][1][1]):
-            if _STATISTICS in chunk and 2 * chunk[_STATISTICS][1].get(_NULL_COUNT, (0, 0))[1] == chunk[_VALUES][1]:
+            if _STATISTICS in chunk and _misleads(chunk):
                 del chunk[_STATISTICS]
                 changed = True
     return with_footer(file, metadata) if changed else file
+
+
+def _misleads(chunk: _thrift.Struct) -> bool:
+    """iceberg-go 0.7 takes a chunk that is half null for all null. pyarrow's IN takes one of zeros for the constant -0."""
+    statistics = chunk[_STATISTICS][1]
+    if 2 * statistics.get(_NULL_COUNT, (0, 0))[1] == chunk[_VALUES][1]:
+        return True
+    bounds = [bytes(statistics[end][1]) for end in (_MIN_VALUE, _MAX_VALUE) if end in statistics]
+    return (
+        chunk[_TYPE][1] in _FLOAT_TYPES and bool(bounds) and all(not any(b[:-1]) and b[-1] in (0, 0x80) for b in bounds)
+    )
 
 
 def with_footer(file: pa.Buffer, metadata: _thrift.Struct) -> pa.Buffer:

@@ -17,7 +17,7 @@ from ._describing import notes_of
 from ._errors import BadDataError
 from ._int96 import Mixed
 from ._kernels import taken, without_unused_categories
-from ._mending import without_half_null_counts
+from ._mending import without_misleading_statistics
 from ._schemas import Fit
 from ._seal import sealed
 
@@ -141,7 +141,7 @@ class SortedRows:
                     # A few more rows of one key stay in the group, but many could be more than pyarrow reads back.
                     writer.write_table(self._written(group, end), min(2 * step, _ROW_GROUP_ROWS))
             data = self._mixed.relabelled(sink.getvalue()) if self._mixed else sink.getvalue()
-            data = without_half_null_counts(data) if self._is_published else data
+            data = without_misleading_statistics(data) if self._is_published else data
             # The writer's own way to give the footer would hide the error of a failed write behind another.
             footer = pq.read_metadata(pa.BufferReader(data))
             _check_chunks(footer)

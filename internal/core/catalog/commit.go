@@ -66,8 +66,8 @@ func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from Origin) *wire.O
 		return invalid("a job's outputs are one run, not %d", out.runs)
 	case req.Producer != "" || req.Rare.GetReplaces() != "" || req.Rare.GetReplace() != nil:
 		return invalid("only an ingest has a producer, or a path or cells to replace")
-	case req.Rare.GetColumns() != nil:
-		return invalid("only an ingest can declare columns")
+	case req.Rare.GetColumns() != nil || isGuarded(req):
+		return invalid("only an ingest can declare columns, or give the version that it read")
 	case req.InputsHash == 0 && c.HasSafeDefaults():
 		return invalid("the result has no inputs_hash, so nothing shows that the worker read the job's own inputs: upgrade the worker, or have it give that hash")
 	case req.InputsHash != 0 && req.InputsHash != in.inputsHash:

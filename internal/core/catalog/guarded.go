@@ -1,6 +1,10 @@
 package catalog
 
-import "github.com/quarrystone/tamp/internal/wire"
+import (
+	"math"
+
+	"github.com/quarrystone/tamp/internal/wire"
+)
 
 // A guarded ingest is one whose rows depend on what its writer has read, as an Iceberg engine's may. It names the version
 // that was read, and commits only if no other guarded ingest has committed since.
@@ -17,6 +21,9 @@ func (c *Catalog) judgeReadVersion(t *Table, req *wire.Result) *wire.Outcome {
 		return nil
 	}
 	switch read := Version(req.Rare.GetReadVersion()); {
+	case c.Level() < wire.Level5:
+		return invalid("the table's shard has yet to reach level 5, which read_version needs")
+	case read == math.MaxUint64: // The writer has read nothing.
 	case read > t.version:
 		return invalid("the writer says that it read version %d, and the table has only reached %d", read, t.version)
 	case read < t.guardedVersion:

@@ -45,6 +45,9 @@ func (c *Catalog) commitIngest(l *lease, req *wire.Result, from Origin, original
 	if answer := c.judgeSequence(l, req); answer != nil {
 		return answer
 	}
+	if answer := c.judgeReadVersion(t, req); answer != nil {
+		return answer
+	}
 	if r := req.Rare.GetReplace(); r != nil {
 		if answer := c.judgeReplacement(t, r, req.Runs); answer != nil {
 			return c.refuseForGood(l, req, answer)
@@ -67,6 +70,7 @@ func (c *Catalog) commitIngest(l *lease, req *wire.Result, from Origin, original
 	c.advanceProducer(t, req)
 	c.dropReplaced(t, req, from)
 	c.addRuns(t, req.Runs, from)
+	c.noteGuarded(t, req)
 	if req.Rare.GetReplace() != nil {
 		if t.NewestWins() {
 			c.touch(t)

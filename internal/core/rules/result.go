@@ -25,8 +25,8 @@ func CheckCommit(req *tampv1.CommitRequest) error {
 	if (req.GetProducer() == "") != (req.GetSequence() == 0) {
 		return errors.New("a producer and a sequence, from 1, go together")
 	}
-	if len(req.GetDeclare()) > 0 && req.GetReplaces() != "" {
-		return errors.New("the copy of a quarantined run has that run's rows, so it cannot declare columns")
+	if (len(req.GetDeclare()) > 0 || req.ReadVersion != nil) && req.GetReplaces() != "" {
+		return errors.New("the copy of a quarantined run has that run's rows, so it cannot declare columns or give a read_version")
 	}
 	files := 0
 	for _, run := range req.GetRuns() {
@@ -120,8 +120,9 @@ func (p *Packer) Pack(req *tampv1.CommitRequest) string {
 		r.Rare = &wire.RareResult{Fault: err.Error()}
 		return string(wire.AppendResult(nil, &r))
 	}
-	if req.GetReplaces() != "" || req.GetReplace() != nil || req.GetUnchanged() || len(req.GetDeclare()) > 0 {
+	if req.GetReplaces() != "" || req.GetReplace() != nil || req.GetUnchanged() || len(req.GetDeclare()) > 0 || req.ReadVersion != nil {
 		r.Rare = &wire.RareResult{Replaces: req.GetReplaces(), Replace: req.GetReplace(), Unchanged: req.GetUnchanged(), Columns: newColumnsOf(req.GetDeclare())}
+		r.Rare.ReadVersion = req.ReadVersion
 	}
 	// These hold a result of one file, so nothing is allocated for it.
 	var runsSpace, packedSpace [512]byte

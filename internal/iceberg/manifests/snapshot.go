@@ -35,9 +35,8 @@ type Snapshot struct {
 	// SharedUntil is the last time at which a request may be answered with it.
 	SharedUntil time.Time
 	manifests   []*manifest
-	// shown is what shownBy last made of it.
-	shownBy *StandIns
-	shown   *Snapshot
+	// showings has what engines were last shown of it, by whether the load was thorough.
+	showings map[bool]showing
 }
 
 type manifest struct {
@@ -80,6 +79,8 @@ type Builder struct {
 	pools    [metadata.Specs][]entry
 	replaced replaced
 	changed  bool
+	// guarded is the table's guarded version. An append that is based on an earlier snapshot is a conflict.
+	guarded uint64
 
 	mu        sync.Mutex
 	manifests []*manifest
@@ -111,6 +112,7 @@ func NewTagBuilder(ctx context.Context, bucket Bucket, edition *Edition, shape *
 // Add takes the next part.
 func (b *Builder) Add(part *tampv1.Listing) error {
 	b.replaced, b.changed = append(b.replaced, part.GetReplaced()...), b.changed || len(part.GetReplaced())+len(part.GetRuns()) > 0
+	b.guarded = max(b.guarded, part.GetTable().GetGuardedVersion())
 	for _, run := range part.GetRuns() {
 		spec := b.SpecOf(b.CellOf(run))
 		for _, f := range run.GetFiles() {
@@ -168,7 +170,7 @@ func (b *Builder) keep(m *manifest) {
 // Finish returns a snapshot with which a request of some time may be answered. If the listing had only changes, base is
 // the snapshot that they follow. That is the result too, if it will do.
 func (b *Builder) Finish(ctx context.Context, base *Snapshot, asked time.Time) (*Snapshot, error) {
-	if base != nil && !b.changed && asked.Before(base.SharedUntil) {
+	if base != nil && !b.changed && uint64(base.Sequence-1) >= b.guarded && asked.Before(base.SharedUntil) {
 		return base, b.storing.Wait()
 	}
 	var err error

@@ -1,6 +1,7 @@
 package manifests
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -16,11 +17,12 @@ import (
 )
 
 // A stand-in is a copy, in an edition's folder, of a file that some engine would misread. A load waits for its
-// stand-ins, and they last no longer than manifests do, so their number and size have limits.
+// stand-ins, and they last no longer than manifests do, so their size has a limit. Unless a load is thorough, a table of many files gets none.
 const (
 	MaxCheckedFiles = 10_000
 	MaxStandInBytes = 1 << 30
 
+	maxStandIns    = 20_000
 	parallelChecks = 128
 	// A copy grows by about this much for each field that its file lacks.
 	nullFieldBytes = 128
@@ -79,6 +81,15 @@ func (s *StandIns) In(edition *Edition, shape *metadata.Shape) *StandIns {
 	return next
 }
 
+// A showing is what Show last made of a snapshot.
+type showing struct {
+	by    *StandIns
+	shown *Snapshot
+}
+
+// barredName ends the name of a barred file.
+const barredName = "engines-would-misread-this-file--run--tamp-table-alter-TABLE--iceberg--iceberg-rewrite.parquet"
+
 // A suspect is a file of a manifest that is not known to be free of faults.
 type suspect struct {
 	*entry
@@ -97,11 +108,15 @@ func (f *suspect) note(err error) error {
 }
 
 // Show returns the snapshot to give engines for a request of some time. It has the rows of own, and is own unless that needs stand-ins.
-func (s *StandIns) Show(ctx context.Context, bucket Bucket, copier Copier, own *Snapshot, asked time.Time) (*Snapshot, error) {
-	if own.Files > MaxCheckedFiles {
+//
+// If thorough is set, no file is shown that an engine would misread. One that gets no stand-in is barred: its entry names an object
+// that does not exist. So a query that needs the file fails, and its message has the object's name, which says what to do.
+func (s *StandIns) Show(ctx context.Context, bucket Bucket, copier Copier, own *Snapshot, asked time.Time, thorough bool) (*Snapshot, error) {
+	last := own.showings[thorough]
+	if own.Files > MaxCheckedFiles && !thorough {
 		return own, nil
-	} else if own.shownBy == s && asked.Before(own.shown.SharedUntil) {
-		return own.shown, nil
+	} else if last.by == s && asked.Before(last.shown.SharedUntil) {
+		return last.shown, nil
 	}
 	entries, suspects, err := s.check(ctx, bucket, copier, own)
 	if err != nil {
@@ -109,19 +124,26 @@ func (s *StandIns) Show(ctx context.Context, bucket Bucket, copier Copier, own *
 	}
 	isUnread := func(f *suspect) bool { return f.unread }
 	allRead := !slices.ContainsFunc(suspects, isUnread)
-	suspects = s.affordable(slices.DeleteFunc(suspects, isUnread))
-	if err := each(ctx, suspects, func(ctx context.Context, f *suspect) error { return s.findCopy(ctx, copier, f, asked) }); err != nil {
+	suspects = slices.DeleteFunc(suspects, isUnread)
+	copied := s.affordable(slices.Clone(suspects))
+	if thorough {
+		copied = s.newestAffordable(suspects)
+	}
+	if err := each(ctx, copied, func(ctx context.Context, f *suspect) error { return s.findCopy(ctx, copier, f, asked) }); err != nil {
 		return nil, err
 	}
 	shown := own
 	allRead = allRead && !slices.ContainsFunc(suspects, isUnread)
-	if suspects = slices.DeleteFunc(suspects, func(f *suspect) bool { return f.copy.File == nil }); len(suspects) > 0 {
+	if suspects = slices.DeleteFunc(suspects, func(f *suspect) bool { return f.unread || f.copy.File == nil && !thorough }); len(suspects) > 0 {
 		if shown, err = s.substitute(ctx, bucket, own, entries, suspects, asked); err != nil {
 			return nil, err
 		}
 	}
 	if allRead {
-		own.shownBy, own.shown = s, shown
+		if own.showings == nil {
+			own.showings = map[bool]showing{}
+		}
+		own.showings[thorough] = showing{s, shown}
 	}
 	return shown, nil
 }
@@ -175,8 +197,25 @@ func (s *StandIns) findFault(ctx context.Context, copier Copier, f *suspect) (er
 	return nil
 }
 
+// newestAffordable chooses the files of the latest windows, which most queries read. It reorders the suspects.
+func (s *StandIns) newestAffordable(suspects []*suspect) (chosen []*suspect) {
+	slices.SortFunc(suspects, func(a, b *suspect) int {
+		return cmp.Or(cmp.Compare(b.Window, a.Window), cmp.Compare(b.file.Path, a.file.Path))
+	})
+	room, padding := int64(MaxStandInBytes), s.padding()
+	for _, f := range suspects {
+		if f.bytes+padding <= room && len(chosen) < maxStandIns {
+			chosen, room = append(chosen, f), room-f.bytes-padding
+		}
+	}
+	return chosen
+}
+
+func (s *StandIns) padding() int64 { return nullFieldBytes * int64(s.shape.LastColumnID()) }
+
+// affordable chooses all the files that have some fault, or none of them.
 func (s *StandIns) affordable(suspects []*suspect) []*suspect {
-	padding := nullFieldBytes * int64(s.shape.LastColumnID())
+	padding := s.padding()
 	for least := LacksField; len(suspects) > 0; least++ {
 		bytes := int64(0)
 		for _, f := range suspects {
@@ -217,8 +256,12 @@ func (s *StandIns) substitute(ctx context.Context, bucket Bucket, own *Snapshot,
 	b.snapshot |= own.ID & tagBit
 	changed, ends := map[*manifest]bool{}, []time.Time{}
 	for _, f := range copied {
+		if changed[f.in] = true; f.copy.File == nil {
+			f.moveTo(bucket.Address(s.edition.Path(barredName)), f.bytes)
+			continue
+		}
 		f.moveTo(bucket.Address(f.copy.Path), int64(f.copy.Bytes))
-		changed[f.in], ends = true, append(ends, f.copy.sharedUntil)
+		ends = append(ends, f.copy.sharedUntil)
 	}
 	for _, m := range own.manifests {
 		if changed[m] {

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/quarrystone/tamp/internal/proof/known"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -17,6 +16,7 @@ type fakeCopier struct {
 	*model
 	checks, copies        atomic.Int64
 	checkFails, copyFails error
+	thorough              bool
 }
 
 func (c *fakeCopier) Check(_ context.Context, file *tampv1.File) (Fault, error) {
@@ -38,7 +38,7 @@ func (c *fakeCopier) Copy(_ context.Context, file *tampv1.File, path string) (*t
 func (c *fakeCopier) show(standIns *StandIns) (paths []string, wrong error) {
 	c.Helper()
 	c.must(c.follow())
-	shown, err := standIns.Show(c.Context(), c.bucket, c, c.snapshot, c.now)
+	shown, err := standIns.Show(c.Context(), c.bucket, c, c.snapshot, c.now, c.thorough)
 	c.must(err)
 	c.must(c.bucket.Plan(c.Context(), Scan{Root: "root", Table: &tampv1.Table{Id: 1}, Shape: c.shape, Snapshot: shown.ID}, func(f File) error {
 		path := strings.TrimPrefix(f.Address, c.bucket.Address(""))
@@ -88,14 +88,23 @@ func TestAFileThatComesBackGetsItsStandIn(t *testing.T) {
 	}
 }
 
-func TestKnownBugALargeTableGetsNoStandIns(t *testing.T) {
-	for files, bytes := range map[int]uint64{1: MaxStandInBytes, MaxCheckedFiles + 1: 10} {
+func TestAThoroughLoadOfALargeTableShowsNoFileThatIsMisread(t *testing.T) {
+	for files, bytes := range map[int]uint64{2: MaxStandInBytes, MaxCheckedFiles + 1: 10} {
 		c := &fakeCopier{model: newModel(t, 0)}
 		for i := range files {
 			c.add(i, 0)
 		}
 		c.runs[0].Files[0].Bytes = bytes
-		_, wrong := c.show((*StandIns)(nil).In(c.edition, c.shape))
-		known.Bug(t, wrong)
+		standIns := (*StandIns)(nil).In(c.edition, c.shape)
+		if _, wrong := c.show(standIns); wrong == nil {
+			t.Errorf("a load of %d files that need not be thorough waited for stand-ins", files)
+		}
+		c.thorough = true
+		paths, wrong := c.show(standIns)
+		c.must(wrong)
+		barred := slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return !strings.HasSuffix(path, barredName) })
+		if len(paths) != files || len(barred) != int(bytes/MaxStandInBytes) {
+			t.Errorf("of %d files, an engine gets %d, and these are barred: %v", files, len(paths), barred)
+		}
 	}
 }

@@ -8,11 +8,14 @@ import (
 
 	"github.com/quarrystone/tamp/internal/columns"
 	"github.com/quarrystone/tamp/internal/deepjson"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // A Type is one of Iceberg's, as an engine sends it.
 type Type struct {
 	Name            string       `json:"type"`
+	SchemaID        int          `json:"schema-id"`
+	Identifiers     []int32      `json:"identifier-field-ids"`
 	Fields          []typedField `json:"fields"`
 	ElementID       int32        `json:"element-id"`
 	KeyID           int32        `json:"key-id"`
@@ -29,6 +32,7 @@ type typedField struct {
 	Name     string `json:"name"`
 	Required bool   `json:"required"`
 	Type     *Type  `json:"type"`
+	Doc      string `json:"doc"`
 	Initial  any    `json:"initial-default"`
 	Default  any    `json:"write-default"`
 }
@@ -69,6 +73,8 @@ func (t *Type) Columns() ([]*columns.Field, error) {
 	all := c.field(t, "", columns.NoID, true, 0)
 	if all.Kind != columns.Struct {
 		return nil, errors.New("the schema is no struct")
+	} else if len(t.Identifiers) > 0 {
+		return nil, errors.New("the schema has identifier fields, and Tamp keeps none; name the key's columns in each upsert instead")
 	}
 	return all.Fields, c.err
 }
@@ -97,6 +103,8 @@ func (c *conversion) field(t *Type, name string, id int32, required bool, depth 
 		for _, part := range t.Fields {
 			if f.Fields = append(f.Fields, c.field(part.Type, part.Name, part.ID, part.Required, depth)); part.Initial != nil || part.Default != nil {
 				c.refuse("the field %.100q has a default, and Tamp keeps none", part.Name)
+			} else if part.Doc != "" {
+				c.refuse("the field %.100q has a comment, and Tamp keeps none; leave it out", part.Name)
 			}
 		}
 	case "list":
@@ -113,9 +121,10 @@ func (c *conversion) field(t *Type, name string, id int32, required bool, depth 
 
 // A Creation is the part of a request for a new table that Tamp keeps.
 type Creation struct {
-	Schema *Type  `json:"schema"`
-	Spec   Layout `json:"partition-spec"`
-	Order  Layout `json:"write-order"`
+	Schema     *Type             `json:"schema"`
+	Spec       Layout            `json:"partition-spec"`
+	Order      Layout            `json:"write-order"`
+	Properties map[string]string `json:"properties"`
 }
 
 // A Layout is a partition spec or a sort order, as an engine sends it.
@@ -126,19 +135,20 @@ type Layout struct {
 type layoutField struct {
 	PartitionField
 	Direction string `json:"direction"`
+	NullOrder string `json:"null-order"`
 }
 
 // HasSpec reports whether engines divide the table's rows in this way.
 func (s *Shape) HasSpec(spec Layout) bool {
 	return slices.EqualFunc(spec.Fields, s.PartitionFields(s.DefaultSpec()), func(f layoutField, own PartitionField) bool {
-		return f.SourceID == own.SourceID && f.Transform == own.Transform
+		return f.SourceID == own.SourceID && f.Transform == own.Transform && f.Name == own.Name
 	})
 }
 
 // HasOrder reports whether the table is sorted in this way.
 func (s *Shape) HasOrder(order Layout) bool {
 	return slices.EqualFunc(order.Fields, s.SortBy, func(f layoutField, name string) bool {
-		return s.Column(name) != nil && f.SourceID == s.Column(name).ID && f.Transform == "identity" && f.Direction == "asc"
+		return s.Column(name) != nil && f.SourceID == s.Column(name).ID && f.Transform == "identity" && f.Direction == "asc" && f.NullOrder == s.nullOrder(name)
 	})
 }
 
@@ -156,11 +166,16 @@ func (c *Creation) NewSchema() (*columns.Schema, error) {
 		switch name, seconds := names[f.SourceID], map[string]int64{"hour": hourSeconds, "day": daySeconds}[f.Transform]; {
 		case name != "" && f.Transform == "identity" && empty.PartitionBy == "":
 			empty.PartitionBy = name
+			err = cmp.Or(err, f.checkName(name))
 		case name != "" && seconds != 0 && empty.WindowBy == "":
 			empty.WindowBy, empty.WindowSeconds = name, seconds
+			err = cmp.Or(err, f.checkName(name+"_"+f.Transform))
 		default:
 			return nil, fmt.Errorf("the partition field %.100q cannot be kept: a Tamp table may have the identity of one column, and the hour or the day of one", f.Name)
 		}
+	}
+	if err != nil {
+		return nil, err
 	}
 	for _, f := range c.Order.Fields {
 		if names[f.SourceID] == "" || f.Transform != "identity" || f.Direction != "asc" {
@@ -177,6 +192,27 @@ func (c *Creation) NewSchema() (*columns.Schema, error) {
 		return nil, err
 	}
 	return schema.Numbered(), nil
+}
+
+func (f layoutField) checkName(shown string) error {
+	if f.Name != shown {
+		return fmt.Errorf("the partition field %.100q cannot keep that name: call it %.100q", f.Name, shown)
+	}
+	return nil
+}
+
+// Kept returns what a table stores of the request beside its schema, which NewSchema has made. It is nil if there is nothing.
+func (c *Creation) Kept(schema *columns.Schema) (_ *tampv1.IcebergCreation, err error) {
+	kept := &tampv1.IcebergCreation{}
+	for i, f := range c.Order.Fields {
+		if f.NullOrder == nullsFirst {
+			kept.NullsFirst = append(kept.NullsFirst, schema.SortBy[i])
+		}
+	}
+	if kept.Properties, err = KeptProperties(c.Properties); err != nil || kept.SizeVT() == 0 {
+		return nil, err
+	}
+	return kept, nil
 }
 
 // WithColumns returns the table's schema as an engine wants it, if that only adds fields at the end or makes some optional.

@@ -59,7 +59,7 @@ func (t translation) predicate(filter any, negated int) (*tampv1.Predicate, erro
 	case !known:
 		return nil, nil
 	case kind != "and" && kind != "or":
-		return t.test(node, pair[negated])
+		return t.test(node, pair[negated], negated == 1)
 	}
 	left, err := t.predicate(node["left"], negated)
 	if err != nil {
@@ -87,7 +87,7 @@ func join(operator tampv1.Operator, parts ...*tampv1.Predicate) *tampv1.Predicat
 	return joined
 }
 
-func (t translation) test(node Object, operator tampv1.Operator) (*tampv1.Predicate, error) {
+func (t translation) test(node Object, operator tampv1.Operator, negated bool) (*tampv1.Predicate, error) {
 	c, err := t.column(node)
 	if c == nil {
 		return nil, err
@@ -99,13 +99,17 @@ func (t translation) test(node Object, operator tampv1.Operator) (*tampv1.Predic
 	if _, unfit := t.Bind(p); unfit != nil {
 		return nil, nil //nolint:nilerr // The engine will judge it.
 	}
+	orNull := join(tampv1.Operator_OPERATOR_OR, p, &tampv1.Predicate{Operator: tampv1.Operator_OPERATOR_IS_NULL, Column: c.Name})
 	switch operator {
 	case tampv1.Operator_OPERATOR_NOT_EQUAL, tampv1.Operator_OPERATOR_NOT_IN:
 		// In Iceberg a null passes these.
-		return join(tampv1.Operator_OPERATOR_OR, p, &tampv1.Predicate{Operator: tampv1.Operator_OPERATOR_IS_NULL, Column: c.Name}), nil
+		return orNull, nil
 	case tampv1.Operator_OPERATOR_LESS, tampv1.Operator_OPERATOR_LESS_OR_EQUAL, tampv1.Operator_OPERATOR_GREATER, tampv1.Operator_OPERATOR_GREATER_OR_EQUAL:
-		if c.typ == "uuid" {
+		// Iceberg's logic has two values. "x < 10" is false of a null and of a NaN, so "NOT (x < 10)" is true of both, unlike "x >= 10".
+		if c.typ == "uuid" || negated && c.value.Kind == predicate.Float {
 			return nil, nil
+		} else if negated {
+			return orNull, nil
 		}
 	default:
 	}

@@ -11,26 +11,30 @@ import (
 
 var filters = map[string]string{
 	`true`: "",
-	`{"type":"eq","term":"n","value":9007199254740993}`:                                                     "n = 9007199254740993",
-	`{"type":"lt","left":{"type":"reference","id":1},"right":{"type":"literal","value":2}}`:                 "n < 2",
-	`{"type":"lt","left":1,"right":{"type":"reference","name":"n"}}`:                                        "",
-	`{"type":"eq","left":"s","right":"s"}`:                                                                  "",
-	`{"type":"eq","left":{"type":"reference","name":"n"},"right":{"type":"reference","name":"n"}}`:          "",
-	`{"type":"in","child":{"type":"reference","name":"N"},"values":{"data-type":"long","values":[1,2]}}`:    "n IN (1, 2)",
-	`{"type":"not","child":{"type":"eq","term":"n","value":1}}`:                                             "n != 1 OR n IS NULL",
-	`{"type":"and","left":{"type":"is-nan","term":"n"},"right":{"type":"not-null","term":"s"}}`:             "s IS NOT NULL",
-	`{"type":"not","child":{"type":"and","left":{"type":"is-nan"},"right":{"type":"not-null","term":"s"}}}`: "",
-	`{"type":"or","left":{"type":"is-null","term":"a.b"},"right":{"type":"is-null","term":"s"}}`:            "",
-	`{"type":"starts-with","term":"s","value":"az"}`:                                                        "s >= 'az' AND s < 'a{'",
-	`{"type":"eq","term":{"type":"transform","transform":"bucket[4]","term":"n"},"value":1}`:                "",
-	`{"type":"eq","term":"b","value":"00FF"}`:                                                               "b = x'00ff'",
-	`{"type":"eq","term":"missing","value":1}`:                                                              "lacks",
+	`{"type":"eq","term":"n","value":9007199254740993}`:                                                        "n = 9007199254740993",
+	`{"type":"lt","left":{"type":"reference","id":1},"right":{"type":"literal","value":2}}`:                    "n < 2",
+	`{"type":"lt","left":1,"right":{"type":"reference","name":"n"}}`:                                           "",
+	`{"type":"eq","left":"s","right":"s"}`:                                                                     "",
+	`{"type":"eq","left":{"type":"reference","name":"n"},"right":{"type":"reference","name":"n"}}`:             "",
+	`{"type":"in","child":{"type":"reference","name":"N"},"values":{"data-type":"long","values":[1,2]}}`:       "n IN (1, 2)",
+	`{"type":"not","child":{"type":"eq","term":"n","value":1}}`:                                                "n != 1 OR n IS NULL",
+	`{"type":"and","left":{"type":"is-nan","term":"n"},"right":{"type":"not-null","term":"s"}}`:                "s IS NOT NULL",
+	`{"type":"not","child":{"type":"and","left":{"type":"is-nan"},"right":{"type":"not-null","term":"s"}}}`:    "",
+	`{"type":"or","left":{"type":"is-null","term":"a.b"},"right":{"type":"is-null","term":"s"}}`:               "",
+	`{"type":"not","child":{"type":"lt","term":"n","value":1}}`:                                                "n >= 1 OR n IS NULL",
+	`{"type":"not","child":{"type":"not","child":{"type":"lt","term":"n","value":1}}}`:                         "n < 1",
+	`{"type":"not","child":{"type":"or","left":{"type":"gt","term":"n","value":1},"right":{"type":"is-nan"}}}`: "(n <= 1 OR n IS NULL)",
+	`{"type":"not","child":{"type":"gt-eq","term":"f","value":1}}`:                                             "",
+	`{"type":"starts-with","term":"s","value":"az"}`:                                                           "s >= 'az' AND s < 'a{'",
+	`{"type":"eq","term":{"type":"transform","transform":"bucket[4]","term":"n"},"value":1}`:                   "",
+	`{"type":"eq","term":"b","value":"00FF"}`:                                                                  "b = x'00ff'",
+	`{"type":"eq","term":"missing","value":1}`:                                                                 "lacks",
 	`{"term":"n"}`: "no type",
 }
 
 func translate(t *testing.T, filter string) string {
 	t.Helper()
-	shape, err := ShapeOf(&tampv1.TableSpec{FormatOptions: `{"sort_by":["n"],"columns":{"n":"INT64","s":"BYTE_ARRAY/STRING","b":"BYTE_ARRAY","d":"INT32/DATE"}}`})
+	shape, err := ShapeOf(&tampv1.TableSpec{FormatOptions: `{"sort_by":["n"],"columns":{"n":"INT64","s":"BYTE_ARRAY/STRING","b":"BYTE_ARRAY","d":"INT32/DATE","f":"DOUBLE"}}`})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -4,6 +4,7 @@ package metadata
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -40,6 +41,8 @@ type Shape struct {
 	boundedByID       map[int32]*boundedColumn
 	widest            []Bounds
 	keyLayout         string
+	properties        map[string]string
+	nullsFirst        []string
 }
 
 // ShapeOf takes the spec of a published table.
@@ -52,10 +55,15 @@ func ShapeOf(spec *tampv1.TableSpec) (*Shape, error) {
 	if err == nil {
 		err = schema.CheckIceberg()
 	}
+	var properties map[string]string
+	if err == nil {
+		properties, err = shownProperties(spec.GetIceberg().GetCreation())
+	}
 	if err != nil {
 		return nil, fmt.Errorf("the schema of table %q cannot be published: %w", spec.GetName(), err)
 	}
 	s := &Shape{Schema: schema, Looser: schema != own, keyLayout: schema.KeyLayout(), Key: fmt.Sprint(schema.Ties)}
+	s.properties, s.nullsFirst = properties, spec.GetIceberg().GetCreation().GetNullsFirst()
 	if schema.PartitionBy != "" {
 		s.partition = schema.Column(schema.PartitionBy)
 	}
@@ -107,12 +115,28 @@ func (s *Shape) LastColumnID() int32 {
 	return last
 }
 
+const nullsFirst = "nulls-first"
+
+// nullOrder returns a sort column's. It only tells engines how to write, since no manifest says that a file is in the table's order.
+func (s *Shape) nullOrder(column string) string {
+	if slices.Contains(s.nullsFirst, column) {
+		return nullsFirst
+	}
+	return "nulls-last"
+}
+
+// SortOrderID returns that of the table's one sort order.
+func (s *Shape) SortOrderID() int {
+	id, _ := s.sortOrder()
+	return id
+}
+
 // sortOrder has the id 0, which stands for none, until the table has columns.
 func (s *Shape) sortOrder() (id int, _ Object) {
 	fields := []Object{}
 	for _, name := range s.SortBy {
 		if c := s.Column(name); c != nil {
-			id, fields = 1, append(fields, Object{"source-id": c.ID, "transform": "identity", "direction": "asc", "null-order": "nulls-last"})
+			id, fields = 1, append(fields, Object{"source-id": c.ID, "transform": "identity", "direction": "asc", "null-order": s.nullOrder(name)})
 		}
 	}
 	return id, Object{"order-id": id, "fields": fields}

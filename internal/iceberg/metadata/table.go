@@ -1,11 +1,13 @@
 package metadata
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -22,7 +24,8 @@ type Snapshot struct {
 
 // UUID returns a table's. It changes at a takeover, after which a version or an id may recur with other contents.
 func UUID(table *tampv1.Table) string {
-	lasting, sum := sha256.Sum256(fmt.Append(nil, table.GetId())), sha256.Sum256(fmt.Appendf(nil, "%d %d", table.GetIncarnation(), table.GetId()))
+	id := cmp.Or(table.GetSpec().GetIceberg().GetCreation().GetUuidSeed(), table.GetId())
+	lasting, sum := sha256.Sum256(fmt.Append(nil, id)), sha256.Sum256(fmt.Appendf(nil, "%d %d", table.GetIncarnation(), id))
 	sum[6], sum[8] = sum[6]&0x0f|0x80, sum[8]&0x3f|0x80
 	return fmt.Sprintf("%x-%x-%x-%x-%x", lasting[:4], lasting[4:6], sum[6:8], sum[8:10], sum[10:16])
 }
@@ -32,20 +35,29 @@ func MayBeOneTable(present, other string) bool {
 	return strings.HasPrefix(other, present[:len("01234567-89ab")])
 }
 
-var properties = map[string]string{
-	"gc.enabled": "false", "commit.manifest-merge.enabled": "false", "write.format.default": "parquet",
-	// Bounds need not be tight, and this keeps Spark from answering min and max from them.
-	"write.metadata.metrics.default": "counts",
-}
+// LastPartitionID is the highest id that a partition field can have.
+const LastPartitionID = int64(firstPartitionID + Specs - 1)
 
-// Table returns a table's metadata, in version 2 of the format.
-func (s *Shape) Table(uuid, location string, current Snapshot, tags []Snapshot) Object {
-	var specs, snapshots []Object
+// StagedTable returns the metadata of a table that has no snapshot.
+func (s *Shape) StagedTable(uuid, location string, updated time.Time) Object {
+	var specs []Object
 	for spec := range Specs {
 		if spec == Timeless || spec >= s.finestSpec() {
 			specs = append(specs, Object{"spec-id": spec, "fields": s.PartitionFields(spec)})
 		}
 	}
+	orderID, order := s.sortOrder()
+	return Object{
+		"format-version": FormatVersion, "table-uuid": uuid, "location": location, "last-sequence-number": 0, "last-updated-ms": updated.UnixMilli(),
+		"last-column-id": s.LastColumnID(), "schemas": []any{s.SchemaJSON}, "current-schema-id": s.SchemaID,
+		"partition-specs": specs, "default-spec-id": s.DefaultSpec(), "last-partition-id": LastPartitionID,
+		"sort-orders": []Object{order}, "default-sort-order-id": orderID, "properties": s.properties,
+	}
+}
+
+// Table returns a table's metadata.
+func (s *Shape) Table(uuid, location string, current Snapshot, tags []Snapshot) Object {
+	var snapshots []Object
 	refs, lastSequence := Object{"main": Object{"snapshot-id": current.ID, "type": "branch"}}, int64(0)
 	for _, each := range append(slices.Clip(tags), current) {
 		if lastSequence = max(lastSequence, each.Sequence); each.Tag != "" {
@@ -59,15 +71,9 @@ func (s *Shape) Table(uuid, location string, current Snapshot, tags []Snapshot) 
 			},
 		})
 	}
-	orderID, order := s.sortOrder()
-	return Object{
-		"format-version": 2, "table-uuid": uuid, "location": location, "last-sequence-number": lastSequence, "last-updated-ms": current.UnixMs,
-		"last-column-id": s.LastColumnID(), "schemas": []any{s.SchemaJSON}, "current-schema-id": s.SchemaID,
-		"partition-specs": specs, "default-spec-id": s.DefaultSpec(), "last-partition-id": firstPartitionID + Specs - 1,
-		"sort-orders": []Object{order}, "default-sort-order-id": orderID,
-		"properties":          properties,
-		"current-snapshot-id": current.ID, "snapshots": snapshots, "refs": refs,
-		// A backup is not the table as it was at any later time, so a query of a past time must fail.
-		"snapshot-log": []Object{{"snapshot-id": current.ID, "timestamp-ms": current.UnixMs}},
-	}
+	table := s.StagedTable(uuid, location, time.UnixMilli(current.UnixMs))
+	table["last-sequence-number"], table["current-snapshot-id"], table["snapshots"], table["refs"] = lastSequence, current.ID, snapshots, refs
+	// A backup is not the table as it was at any later time, so a query of a past time must fail.
+	table["snapshot-log"] = []Object{{"snapshot-id": current.ID, "timestamp-ms": current.UnixMs}}
+	return table
 }

@@ -271,6 +271,7 @@ func (c *Checker) checkVerdicts(l *lease) {
 			closed = u
 		}
 	}
+	c.checkGuarded(l)
 	commits := 0
 	for _, u := range l.uses {
 		if !u.answered() {
@@ -295,6 +296,8 @@ func (c *Checker) checkVerdicts(l *lease) {
 			c.checkLost(l, u)
 		case u.verdict == invalid:
 			c.checkInvalid(l, u)
+		case u.verdict == conflict && u.result.isConditional():
+			c.checkGuardedConflict(l, u)
 		case u.verdict == conflict:
 			c.checkConflict(l, u)
 		case u.verdict == tooOld:

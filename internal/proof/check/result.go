@@ -17,6 +17,8 @@ type result struct {
 	drops drops
 	step  step
 	swap  *swap
+	// readVersion is set in a guarded ingest.
+	readVersion *uint64
 	// unchanged is set if the inputs stay.
 	unchanged bool
 
@@ -34,7 +36,7 @@ func (c *Checker) result(l *lease, request *tampv1.CommitRequest) *result {
 		drops: drops{d.GetOverwritten(), d.GetTombstones(), d.GetDeleted(), d.GetDigest(), d.GetColumnDigest()},
 		step:  step{request.GetProducer(), request.GetSequence()},
 		swap:  c.swapOf(l, request.GetReplace()),
-		first: stamp{sent: never}, unchanged: request.GetUnchanged(),
+		first: stamp{sent: never}, unchanged: request.GetUnchanged(), readVersion: request.ReadVersion,
 	}
 	for _, sent := range request.GetRuns() {
 		run := c.run(sent.GetFiles())

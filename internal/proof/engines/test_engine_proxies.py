@@ -92,11 +92,19 @@ def test_a_repeat_after_a_proxys_answer_lands_once(name: str, front: Front) -> N
 
 
 def test_a_late_repeat_of_a_new_column_is_not_told_that_it_failed(name: str, front: Front) -> None:
-    publish(name, SCHEMA)
+    publish(name, SCHEMA, "--iceberg-blind-appends")
     for column in "ab":
         catalog("FRONT").load_table(("default", name)).update_schema().add_column(column, LongType()).commit()
     earlier, last = (repeat() for repeat in front.posts)
     assert b"CommitStateUnknown" in earlier[1] and last[0] == 200
+
+
+def test_a_late_repeat_of_a_new_column_fails_its_requirement(name: str, front: Front) -> None:
+    publish(name, SCHEMA)
+    for column in "ab":
+        catalog("FRONT").load_table(("default", name)).update_schema().add_column(column, LongType()).commit()
+    assert [repeat()[0] for repeat in front.posts] == [409, 409]
+    assert catalog().load_table(("default", name)).schema().column_names == ["id", "a", "b"]
 
 
 def test_late_copies_leave_a_successor_alone(name: str, front: Front) -> None:

@@ -8,10 +8,10 @@ import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from pyiceberg.exceptions import BadRequestError, CommitFailedException
+from pyiceberg.exceptions import BadRequestError
 from pyiceberg.expressions import EqualTo
 from pyiceberg.transforms import IdentityTransform
-from readers import catalog, cli, client, planning_catalog, publish, sql
+from readers import Filter, catalog, check, cli, client, merge, planning_catalog, publish, sql
 from test_engine_tables import store
 
 GEO = pa.struct([pa.field("lat", pa.float64(), nullable=False)])
@@ -98,7 +98,8 @@ def test_a_creation_keeps_the_layout_that_it_began_with(name: str, change: str) 
     creation.append(rows)
     with pytest.raises(BadRequestError, match=change) if change else contextlib.nullcontext():
         creation.commit_transaction()
-    assert len(cli("scan", name).splitlines()) == (0 if change else 1)
+    assert (name in cli("table", "list")) == (not change)
+    assert change or len(cli("scan", name).splitlines()) == 1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="pyiceberg takes the literal to be out of range")
@@ -109,30 +110,43 @@ def test_known_bug_pyiceberg_finds_no_infinity_of_32_bits(name: str) -> None:
     assert catalog().load_table(("default", name)).scan(EqualTo("v", float("inf"))).count() == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its request is that of an append, which never conflicts")
-def test_known_bug_two_upserts_that_match_no_row_insert_twice(name: str) -> None:
-    rows = pa.table({"id": [1], "v": ["a"]})
+@pytest.mark.parametrize("kind", [pa.float32(), pa.float64()], ids=str)
+@pytest.mark.parametrize("writer", ["python", "put", "engine", "merge"])
+def test_pyicebergs_in_finds_a_file_of_zeros(name: str, writer: str, kind: pa.DataType, tmp_path: Path) -> None:
+    rows = pa.table({"id": [1, 2, 3], "v": pa.array([0.0, None, 0.0], kind)})
     publish(name, rows.schema)
-    for table in [catalog().load_table(("default", name)) for _ in range(2)]:
-        with contextlib.suppress(CommitFailedException):
-            table.upsert(rows, join_cols=["id"])
-    assert len(cli("scan", name).splitlines()) == 1
+    if writer == "put":
+        pq.write_table(rows, path := str(tmp_path / "rows.parquet"))
+        cli("put", name, path)
+    elif writer == "engine":
+        catalog().load_table(("default", name)).append(rows)
+    elif writer == "merge":
+        client.append(name, rows[:1])
+        client.append(name, rows[1:])
+        merge(name)
+    else:
+        client.append(name, rows)
+    scan = catalog().load_table(("default", name)).scan("v in (0.0, 7.0)")
+    assert len(scan.to_arrow()) == 2
+    if writer in ("python", "merge"):
+        assert not any("stand-in" in task.file.file_path for task in scan.plan_files())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pyarrow takes bounds of -0 and +0 for the constant -0")
-def test_known_bug_pyicebergs_in_misses_a_file_of_zeros(name: str) -> None:
-    rows = pa.table({"id": [1, 2], "v": [0.0, 0.0]})
-    publish(name, rows.schema)
-    client.append(name, rows)
-    assert len(catalog().load_table(("default", name)).scan("v in (0.0, 7.0)").to_arrow()) == 2
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the catalog does not parse it, and so sees no change")
-def test_known_bug_a_columns_comment_is_acknowledged_and_dropped(name: str) -> None:
+def test_a_rewrite_ends_the_need_for_stand_ins(name: str) -> None:
     publish(name, pa.schema({"id": pa.int64()}))
-    with contextlib.suppress(BadRequestError):
-        catalog().load_table(("default", name)).update_schema().update_column("id", doc="kept").commit()
-        assert catalog().load_table(("default", name)).schema().find_field("id").doc == "kept"
+    for window in range(3):
+        client.append(name, pa.table({"id": [window]}), window=window)
+    client.append(name, pa.table({"id": [9], "extra": [7]}), window=9)
+
+    def stand_ins() -> int:
+        return sum(
+            "stand-in" in task.file.file_path for task in catalog().load_table(("default", name)).scan().plan_files()
+        )
+
+    assert stand_ins() == 3
+    cli("table", "alter", name, "--iceberg", "--iceberg-rewrite")
+    assert stand_ins() == 0
+    check(name, [None, Filter("extra", "!=", 7)])
 
 
 @pytest.mark.xfail(strict=True, raises=pa.ArrowInvalid, reason="pyiceberg takes the name for a struct's field")

@@ -1,6 +1,7 @@
 """Engines create tables, add columns and append. Anything else is refused, and changes nothing."""
 
 import concurrent.futures
+import contextlib
 import datetime as dt
 import os
 import re
@@ -12,7 +13,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from pyarrow.fs import FileSelector
-from pyiceberg.exceptions import BadRequestError, CommitFailedException
+from pyiceberg.exceptions import BadRequestError, CommitFailedException, CommitStateUnknownException
 from pyiceberg.types import LongType, StringType
 from readers import Filter, catalog, check, cli, client, files, planning_catalog, publish, run, scanned, sql, typed
 from test_engine_tables import EVENTS, HOUR, START, events, store
@@ -63,7 +64,7 @@ def test_appends_are_sorted_and_put_in_their_cells(name: str, length: dt.timedel
 
 
 def test_each_append_lands_once_through_kills_and_repeats(name: str) -> None:
-    publish(name, EVENTS, "--fan-in", "2", partition_by="tenant")
+    publish(name, EVENTS, "--fan-in", "2", "--iceberg-blind-appends", partition_by="tenant")
 
     def write(number: int) -> None:
         for first in range(2 * number, 80, 8):
@@ -76,8 +77,8 @@ def test_each_append_lands_once_through_kills_and_repeats(name: str) -> None:
     cli("verify", "--contents", name)
 
 
-def test_writers_that_know_only_an_old_version_do_not_conflict(name: str) -> None:
-    publish(name, EVENTS)
+def test_blind_appends_from_an_old_version_do_not_conflict(name: str) -> None:
+    publish(name, EVENTS, "--iceberg-blind-appends")
     first, second = (catalog().load_table(("default", name)) for _ in range(2))
     first.append(rows_of([0]))
     with second.transaction() as both:
@@ -86,8 +87,11 @@ def test_writers_that_know_only_an_old_version_do_not_conflict(name: str) -> Non
     assert sorted(second.scan().to_arrow()["id"].to_pylist()) == ids_of(name) == [0, 1, 2]
 
 
-def test_a_transaction_that_grew_after_its_answer_was_lost(name: str, monkeypatch: pytest.MonkeyPatch) -> None:
-    publish(name, EVENTS)
+@pytest.mark.parametrize("blind", [True, False])
+def test_a_transaction_that_grew_after_its_answer_was_lost(
+    name: str, blind: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    publish(name, EVENTS, "--iceberg-blind-appends" if blind else "--no-iceberg-blind-appends")
     table = catalog().load_table(("default", name))
     transaction, commit = table.transaction(), table.catalog.commit_table
 
@@ -101,8 +105,10 @@ def test_a_transaction_that_grew_after_its_answer_was_lost(name: str, monkeypatc
         transaction.commit_transaction()
     monkeypatch.undo()
     transaction.append(rows_of([1]))
-    transaction.commit_transaction()
-    assert ids_of(name) == [0, 1]
+    # Its own first half has changed main. A conflict would have the writer append that half again.
+    with contextlib.nullcontext() if blind else pytest.raises(CommitStateUnknownException, match="committed 1 of"):
+        transaction.commit_transaction()
+    assert ids_of(name) == ([0, 1] if blind else [0])
 
 
 @pytest.mark.parametrize("cause", ["parquet", "expired"])

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -33,6 +35,29 @@ func (w *world) publishTables() {
 		}
 	}
 	w.later(500*ms, next)
+}
+
+type tableInHistory struct {
+	table       uint64
+	incarnation uint32
+}
+
+// tableOfLease also takes a lease from a block, whose token names the table.
+func tableOfLease(lease *tampv1.Lease) tableInHistory {
+	return tableInHistory{cmp.Or(lease.GetToken().GetTableId(), lease.GetTableId()), lease.GetToken().GetIncarnation()}
+}
+
+// guard makes every other ingest into a published table an engine's append. That is based on the writer's own last one, if it knows of any.
+func (w *writer) guard(lease *tampv1.Lease, request *tampv1.CommitRequest) {
+	if spec := lease.GetTable(); spec.GetIceberg() != nil && spec.GetSafeDefaults() && lease.GetToken().GetCounter()%2 == 0 {
+		request.ReadVersion = new(cmp.Or(w.guarded[tableOfLease(lease)], math.MaxUint64))
+	}
+}
+
+func (w *writer) noteGuarded(lease *tampv1.Lease, request *tampv1.CommitRequest, verdict *tampv1.Verdict) {
+	if request.ReadVersion != nil {
+		w.guarded[tableOfLease(lease)] = verdict.GetVersion()
+	}
 }
 
 func (w *world) load(ctx context.Context, by agent) error {

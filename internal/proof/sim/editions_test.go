@@ -18,6 +18,7 @@ func TestLoadsKeepTheirFilesAndManifestsAreCollected(t *testing.T) {
 	if summary != nil {
 		demandStates(t, summary, []string{
 			"checked: loads", "checked: loads of a history that has ended", "table dropped", "takeover adopts the head", "restored", "store moved", "a clone deletes",
+			"checked: guarded commits", "checked: guarded conflicts",
 		})
 	}
 }

@@ -22,10 +22,12 @@ type writer struct {
 	// known holds, by table, an earlier ingest's lease, and blocks the tokens at hand for each shard.
 	known  map[string]*tampv1.Lease
 	blocks map[uint32]*block
+	// guarded holds the version of the writer's last guarded commit to each table.
+	guarded map[tableInHistory]uint64
 }
 
 func startWriter(c *client) {
-	(&writer{c, map[string]uint64{}, map[string]*tampv1.Lease{}, map[uint32]*block{}}).rest()
+	(&writer{c, map[string]uint64{}, map[string]*tampv1.Lease{}, map[uint32]*block{}, map[tableInHistory]uint64{}}).rest()
 }
 
 func (w *writer) rest() {
@@ -65,6 +67,8 @@ func (w *writer) ingest(spec *tampv1.TableSpec, producer string) {
 		request := &tampv1.CommitRequest{}
 		if producer != "" {
 			request.Producer, request.Sequence = producer, sequence+1
+		} else {
+			w.guard(lease, request)
 		}
 		h.work(func() {
 			u := h.newUpload()
@@ -84,6 +88,7 @@ func (w *writer) ingest(spec *tampv1.TableSpec, producer string) {
 			}
 			u.put(func() {
 				h.commit(request, func(kind tampv1.VerdictKind) {
+					w.noteGuarded(lease, request, h.verdict)
 					if w.note(name, request, kind); isCommitted(kind) {
 						u.noteSaved(producer != "")
 					}

@@ -56,6 +56,9 @@ func (s *Service) callOf(c *tampv1.Call, shards uint32, packer *rules.Packer) (d
 			return door.Call{}, refusal
 		}
 	}
+	if commit := c.GetCommit(); commit != nil && commit.ReadVersion != nil && !s.isAtLevel5() {
+		return door.Call{}, &tampv1.Refusal{Code: tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, Reason: `read_version needs level 5: upgrade every member, and run "tamp upgrade finish"`}
+	}
 	call, refusal := door.CallOf(c, shards, packer)
 	if refusal == nil && c.GetPin() != nil && !s.node.Reaches(call.Shard) {
 		if why := s.node.Stranded(call.Shard); why != nil {

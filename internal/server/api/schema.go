@@ -75,6 +75,9 @@ func (s *Service) DeclareSchema(ctx context.Context, req *tampv1.DeclareSchemaRe
 		if req.Id != 0 && req.Id != table.GetId() {
 			return nil, refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the table was dropped after this request was made, and another has its name")
 		}
+		if req.Revision != nil && req.GetRevision() != table.GetRevision() {
+			return nil, conflict("the table was altered after this request was made: look at it again")
+		}
 		if req.Id == 0 && len(req.Drop) > 0 && !req.DryRun && found.GetDroppedId() != 0 {
 			return nil, refuseUnnamed(table)
 		}
