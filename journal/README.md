@@ -114,6 +114,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [One schema for a table](one-schema.md) | Why do writers convert, where merges used to reconcile, and how are cells tied to columns? |
 | [An Iceberg catalog](iceberg.md) | What keeps the files that an engine reads, and what do engines get wrong? |
 | [Stand-ins](stand-ins.md) | What does an engine get in place of a file that it would misread? |
+| [An Iceberg commit's requirements](iceberg-requirements.md) | With what does an engine's append conflict, and where is that checked? |
 | [Syncing the local store](syncing-the-local-store.md) | What must `tamp store` do before it acknowledges? |
 | [Where a real job spends its CPU](where-a-real-job-spends-its-cpu.md) | Why is a burst of real files slower than the store alone? |
 | [Cheaper requests](real-files.md) | What made small objects cheaper, in the S3 client and the local store? |
