@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/freshname"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -21,7 +22,8 @@ func (b Bucket) WritePlanned(ctx context.Context, edition *tampv1.Edition, table
 	if err != nil {
 		return err
 	}
-	return b.Put(ctx, edition.GetFolder()+plannedName, bytes.NewReader(note), int64(len(note)))
+	// The note's name is fixed. So if its write is in doubt, the request fails, and a repeat gets another edition.
+	return b.Put(freshname.Renaming(ctx), edition.GetFolder()+plannedName, bytes.NewReader(note), int64(len(note)))
 }
 
 // ReadPlanned returns the table that was staged with a location. It fails with ErrLost if there is none.
