@@ -52,6 +52,8 @@ type store struct {
 	rotting, locked int
 	// inFlight counts the failed requests that have yet to land.
 	inFlight int
+	// inDoubt holds the paths of the writes that got no answer.
+	inDoubt map[string]bool
 	// capacity is how many bytes it can hold, or 0 for any number.
 	capacity     int
 	rolledBackAt time.Duration
@@ -87,7 +89,7 @@ func (u *universe) addStore(address *tampv1.Store) *store {
 	s := &store{
 		universe: u, address: address, promises: newPromises(), heads: map[uint32]*link{}, written: map[*link]bool{}, had: map[string]bool{}, lapsed: map[backup.ID]bool{},
 		objects: map[string]*object{}, lost: map[string]*object{}, sole: map[string]bool{}, cameBack: map[string]bool{},
-		imported: map[string]uint64{}, released: map[string]bool{}, own: map[string][]byte{},
+		imported: map[string]uint64{}, released: map[string]bool{}, own: map[string][]byte{}, inDoubt: map[string]bool{},
 	}
 	u.stores = append(u.stores, s)
 	return s
