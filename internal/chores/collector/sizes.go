@@ -79,21 +79,25 @@ func askByName(ctx context.Context, env chores.Env, store Lister, files []string
 	var mu sync.Mutex
 	checks, ctx := errgroup.WithContext(ctx)
 	checks.SetLimit(env.Parallel(parallelChecks))
-	for _, file := range files {
+	for rest := files; len(rest) > 0; {
+		// A few files of one folder are asked for in turn, so that a look which is cut short has found some of them.
+		n := 1
+		for n < min(len(rest), maxSingleChecks) && path.Dir(rest[n]) == path.Dir(rest[0]) {
+			n++
+		}
+		some := rest[:n]
+		rest = rest[n:]
 		checks.Go(func() error {
-			if err := ctx.Err(); err != nil {
-				return err
+			for _, file := range some {
+				if size, err := store.Stat(ctx, file); err == nil {
+					mu.Lock()
+					found(file, size)
+					mu.Unlock()
+				} else if !errors.Is(err, fs.ErrNotExist) {
+					return err
+				}
 			}
-			size, err := store.Stat(ctx, file)
-			if errors.Is(err, fs.ErrNotExist) {
-				return nil
-			}
-			if err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				found(file, size)
-			}
-			return err
+			return nil
 		})
 	}
 	return checks.Wait()
