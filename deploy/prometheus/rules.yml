@@ -117,6 +117,11 @@ groups:
         labels: {severity: page}
         annotations: {summary: "A takeover has left out {{ $value }} ingests that were acknowledged.", runbook: "recovery.md#salvage"}
 
+      - alert: TampChangesWereLeftOut
+        expr: sum by (job) (tamp_lost_changes) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "A takeover has left out {{ $value }} other changes that were acknowledged, such as drops.", runbook: "recovery.md#salvage"}
+
       - alert: TampBackupIsOverdue
         expr: time() - max by (job) (tamp_backup_due_timestamp_seconds > 0) > 1800
         for: 5m

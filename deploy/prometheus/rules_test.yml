@@ -57,6 +57,7 @@ tests:
       - {series: 'tamp_store_lease_ended{job="tamp",instance="n1",shard="0"}', values: 1x120}
       - {series: 'tamp_store_is_foreign{job="tamp",instance="n1",shard="0"}', values: 1x120}
       - {series: 'tamp_unsalvaged_ingests{job="tamp",instance="n1",shard="0"}', values: 3x120}
+      - {series: 'tamp_lost_changes{job="tamp",instance="n1",shard="0"}', values: 1x120}
       - {series: 'tamp_held_files{job="tamp",instance="n1",shard="0"}', values: 10x120}
       - {series: 'tamp_garbage_overdue_seconds{job="tamp",instance="n1",shard="0"}', values: 1x59 stale}
       - {series: 'tamp_garbage_overdue_seconds{job="tamp",instance="n2",shard="0"}', values: _x60 1x60}
@@ -79,6 +80,7 @@ tests:
           - {labels: '{alertname="TampStoreIsNotItsOwn"}', value: 1}
           - {labels: '{alertname="TampStoreLeaseHasEnded"}', value: 1}
           - {labels: '{alertname="TampIngestsAwaitSalvage"}', value: 1}
+          - {labels: '{alertname="TampChangesWereLeftOut"}', value: 1}
           - {labels: '{alertname="TampBackupIsOverdue"}', value: 1}
           - {labels: '{alertname="TampReplicaDiffers"}', value: 1}
           - {labels: '{alertname="TampReplicaIsDamaged"}', value: 1}

@@ -661,4 +661,9 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 - [Four lesser faults of published tables (open)](iceberg-errors-that-stay.md)
 - [pyiceberg's IN misses a row group of zeros (open)](pyicebergs-in-misses-zeros.md)
 - [The authority expires with no warning (open)](the-authority-expires-with-no-warning.md)
-- [Backups that lack links, and other late seeds (open)](backups-that-lack-links.md)
+- [Backups that lack links, and other late seeds](backups-that-lack-links.md)
+- [A shard held another part of a backup than the register named](a-shard-held-another-part-of-a-backup.md)
+- [A takeover passed a seal that came after its plan](a-takeover-passed-a-seal.md)
+- [`--allow-missing` gave up files that were not lost, and their backups passed for complete](allow-missing-gave-up-too-much.md)
+- [A recovery did not pause deleting in dropped tables](a-recovery-did-not-pause-dropped-tables.md)
+- [What a recovery did not say](what-a-recovery-did-not-say.md)

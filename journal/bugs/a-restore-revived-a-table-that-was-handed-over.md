@@ -6,8 +6,11 @@
 
 **Cause.** The handover counted only while the table was dropped.
 
-**Fix.** It comes back as exported, as it would if the export had never ended. To refuse the restore would let one table stop the recovery of all.
+**First fix.** It came back as exported, as it would if the export had never ended. To refuse the restore would let one table stop the recovery of all.
+That was not enough: the cluster listed a table whose scan failed once the importer had released its files.
 
-**Cost.** Its importer may still delete the files, so copy it with `tamp table restore --as`. If no importer has it, end the export again.
+**Fix.** The restore leaves the table out, and names it. Copying its files would make a restore's time depend on the table's size, and the importer has every row.
 
-**Test.** `TestATableThatWasHandedOverAndDroppedComesBackAsExported`.
+**Cost.** If no importer has the table, it takes one more step to get it back: `tamp table restore --as`.
+
+**Test.** `TestATableThatWasHandedOverAndDroppedIsLeftOutOfARestore`.

@@ -1,6 +1,6 @@
-# Backups that lack links, and other late seeds (open)
+# Backups that lack links, and other late seeds
 
-**Found by** a model, in the simulator: about 82,500 fresh seeds each of `TestSeeds` and `TestDisasters` at cf1c4402, and fewer of the other kinds. No fix was tried, and none has a scenario in a test. The seeds hold only at that commit.
+**Found by** a model, in the simulator: about 82,500 fresh seeds each of `TestSeeds` and `TestDisasters` at cf1c4402, and fewer of the other kinds. The seeds hold only at that commit. The first table is what was known at first, and [the second](#what-they-turned-out-to-be) what tracing showed.
 
 | Seeds | What is known |
 | --- | --- |
@@ -12,6 +12,22 @@
 | 402046632, 402060725 | Slow commits, and late starts, with one replica. Not traced. |
 | At 878dfed0, `TestDisasters` 403011360 and `TestSeeds` 403011728 | A link lacks a row which a settled link had, and slow commits with one replica. Not traced. |
 | `TestDisasters` 302040448 at c3696d95, 302050248 at e7e3b211 | The checker's fault. After a rollback, the restore was repeated with the store's last time, and the checker kept the time first asked for. It is unchanged. |
+
+## What they turned out to be
+
+No live file was lost. [The checker's faults are mended](../review-of-the-checkers-false-alarms.md).
+
+| Seeds | Whose fault | Cause |
+| --- | --- | --- |
+| 402064348, 402014332 | Tamp's | [A shard held another part of a backup](a-shard-held-another-part-of-a-backup.md) |
+| 402055911 | Tamp's | [A takeover passed a seal](a-takeover-passed-a-seal.md) |
+| 401030739, 401100135, 401200913 | The checker's | Each move had `--allow-missing`, and the backup was listed as missing. The checker took links that the move had copied for ones made there. The first guess, above, was wrong. |
+| 402012237, 402030026, 403006285 | The checker's | The backup had rightly been disowned. |
+| 402035843, 402043407 | The checker's | It took the last inventory before a zombie writer had woken. |
+| 403011360 | The checker's | It kept the time that a restore had first asked for, as in 302040448 and 302050248. |
+| 402046632, 403011728 | The checker's | It never recorded the last outage of a lone replica. |
+| 401180023 | The checker's | It wanted a lost marker of a member that had never had one. |
+| 402060725 | Not known | A job started late while both workers had just failed jobs. That fits [holding back](../workers-hold-back.md), and is not confirmed. |
 
 ## Fixes that are left to try
 
