@@ -517,7 +517,7 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 - [Engines filtered a required field of a null struct wrongly](iceberg-required-field-of-a-null-struct.md)
 - [A scoped credential listed a backup through a plan](iceberg-scoped-credential-planned-a-backup.md)
 - [Two creations at once both added their rows](iceberg-two-creations-both-added-rows.md)
-- [Two upserts that match no row insert twice (open)](iceberg-upserts-insert-twice.md)
+- [Two upserts that matched no row inserted twice](iceberg-upserts-insert-twice.md)
 - [isin took a frame's labels](isin-took-a-frames-labels.md)
 - [Three ways in which a job waited beside idle workers](jobs-that-waited-for-a-worker-who-never-came.md)
 - [A deletion took rows that its author had not named](literals-that-meant-other-rows.md)
@@ -658,8 +658,11 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 - [`borrowed` skipped an import's comparison](borrowed-skipped-an-imports-comparison.md)
 - [Rows were called erased beside a lost commit's file](erased-beside-a-lost-commits-file.md)
 - [Four fresh seeds that fail (open)](four-late-seeds.md)
-- [Four lesser faults of published tables (open)](iceberg-errors-that-stay.md)
-- [pyiceberg's IN misses a row group of zeros (open)](pyicebergs-in-misses-zeros.md)
+- [Three lesser faults of published tables (open)](iceberg-errors-that-stay.md)
+- [pyiceberg's IN missed a row group of zeros](pyicebergs-in-misses-zeros.md)
+- [A failed CREATE TABLE AS left an empty table](iceberg-failed-creation-left-a-table.md)
+- [An engine's changes were acknowledged and dropped](iceberg-changes-were-acknowledged-and-dropped.md)
+- [A plan for NOT (x < 10) left out nulls and NaNs](iceberg-plan-lost-nulls-under-not.md)
 - [The authority expires with no warning (open)](the-authority-expires-with-no-warning.md)
 - [Backups that lack links, and other late seeds](backups-that-lack-links.md)
 - [A shard held another part of a backup than the register named](a-shard-held-another-part-of-a-backup.md)
