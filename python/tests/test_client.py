@@ -172,10 +172,10 @@ def test_a_lost_answer_is_no_verdict(
 def test_a_slow_upload_keeps_its_lease(client: tamp.Client, events: str, monkeypatch: pytest.MonkeyPatch) -> None:
     put, keys = _store.Store.put, []
 
-    def slow(store: _store.Store, key: str, data: pa.Buffer) -> None:
+    def slow(store: _store.Store, key: str, data: pa.Buffer) -> str:
         keys.append(key)
         time.sleep(7)
-        put(store, key, data)
+        return put(store, key, data)
 
     monkeypatch.setattr(_store.Store, "put", slow)
     client.append(events, ROWS)
