@@ -28,6 +28,7 @@ var core = map[string][]string{
 	"internal/core/hashtrie":   {"internal/core/segment", "internal/core/pager"},
 	"internal/core/queue":      {"internal/core/intact", "internal/core/prefetch", "internal/core/runstore", "internal/core/segment", "internal/core/pager"},
 	"internal/core/garbage":    {"internal/core/intact", "internal/core/runstore", "internal/core/pager", "internal/core/queue"},
+	"internal/core/ancestry":   {},
 	"internal/core/cluster":    {},
 	"internal/core/fileset":    {},
 	"internal/core/predicate":  {},

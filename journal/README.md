@@ -165,6 +165,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Drawing a large table](drawing-a-large-table.md) | How does the dashboard draw 2 million files? |
 | [The dashboard's last hour](the-last-hour.md) | Where are readings and events kept? |
 | [Operations as a package](operations-as-a-package.md) | Where do import, export, restore, repair and verify live, and which checks are the server's? |
+| [Rebuilding lost outputs](rebuilding-lost-outputs.md) | How do the rows of a missing file come back from the files that it was merged from? |
 | [One decision for a recovery](one-decision-for-a-recovery.md) | How do all shards come back in one state? |
 | [The first look](the-first-look.md) | What may a shard do after a cold start, before it has read the store? |
 | [Rolling to level 4](rolling-to-level-4.md) | How do old logs keep their meaning, and what did those fixes cost? |

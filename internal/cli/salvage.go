@@ -28,6 +28,7 @@ type salvageCmd struct {
 
 func (*salvageCmd) Help() string {
 	return "A takeover that goes on from the store leaves out the ingests that only this cluster had acknowledged. This commits copies of them, in order, and names the other changes that were left out. " +
+		`It also runs "tamp table rebuild" on each table whose files a recovery gave up. ` +
 		"Run it before writers go on. Repeating it is safe."
 }
 
@@ -38,7 +39,8 @@ func (c *salvageCmd) Run(ctx context.Context, out *console) error {
 	if c.Last && (len(c.Tables) > 0 || c.DryRun || c.AsNewest || c.UndoDeletions || c.GiveUp || c.RemoveUploads) {
 		return usagef("--last only shows a report, so it takes no tables and no other options")
 	}
-	return connectFlags{c.clusterFlag, c.Timeout}.call(ctx, func(ctx context.Context, conn *connection) error {
+	flags, answered := connectFlags{c.clusterFlag, c.Timeout}, false
+	err := flags.call(ctx, func(ctx context.Context, conn *connection) error {
 		if c.RemoveUploads {
 			return c.removeUploads(ctx, out, conn)
 		}
@@ -51,8 +53,13 @@ func (c *salvageCmd) Run(ctx context.Context, out *console) error {
 		case c.Last && !report.OfAllTries:
 			return errors.New(`the cluster keeps no reports until its upgrade is finished: see "tamp upgrade status"`)
 		}
+		answered = true
 		return c.print(out, report)
 	})
+	if !answered || c.Last {
+		return err
+	}
+	return errors.Join(err, rebuildUnreadable(ctx, out, flags, c.Tables, c.DryRun))
 }
 
 func (c *salvageCmd) print(out *console, report *tampv1.SalvageReport) error {

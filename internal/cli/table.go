@@ -29,6 +29,7 @@ type tableCmd struct {
 	Downsample  tableDownsampleCmd  `cmd:"" help:"Have the workers make a table's old rows fewer."`
 	DropColumns tableDropColumnsCmd `cmd:"" help:"Drop some columns of a Parquet table."`
 	Tie         tableTieCmd         `cmd:"" help:"Tie a Parquet table's partitions or windows to its columns."`
+	Rebuild     tableRebuildCmd     `cmd:"" help:"Merge a table's missing or damaged files again, from the files that they were merged from."`
 	ReplaceFile tableReplaceFileCmd `cmd:"" help:"Replace a quarantined file by a sound copy."`
 	RemoveFile  tableRemoveFileCmd  `cmd:"" help:"Take a lost or damaged file, and so its rows, out of a table."`
 }

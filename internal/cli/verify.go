@@ -43,7 +43,7 @@ func (c *verifyCmd) Run(ctx context.Context, out *console) error {
 				words.Plural(r.Unlisted, "file"))
 		}
 		if !r.Sound() {
-			return errors.New(`some files cannot be read. Put sound copies back at their paths, or see "tamp table replace-file" and "tamp table remove-file"`)
+			return errors.New(`some files cannot be read. Put sound copies back at their paths, or run "tamp table rebuild TABLE", which merges their ancestors again and says what else can be done`)
 		}
 		return nil
 	})

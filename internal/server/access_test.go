@@ -37,7 +37,7 @@ var mayCall = map[string]string{
 	"CreateTable": "", "AlterTable": "", "DropTable": "", "CancelJob": "",
 	"DeleteRows": "", "ListDeletions": "", "CancelDeletion": "",
 	"CreateCredential": "", "RevokeCredential": "", "ListCredentials": "",
-	"Overview": "reader writer", "FindUnknown": "reader writer",
+	"Overview": "reader writer", "FindUnknown": "reader writer", "TraceFile": "reader writer",
 	"Import": "", "ListUnneeded": "reader writer", "ReleaseUnneeded": "", "SubmitJob": "writer",
 	"AddNodes": "", "RemoveNodes": "", "ListAddresses": "reader writer worker",
 	"CreateBackup": "", "ListHeldBackups": "reader writer", "KeepBackup": "", "DeleteBackup": "",

@@ -80,6 +80,7 @@ type RareResult struct {
 	Replace   *v1.Replacement `protobuf:"bytes,3,opt,name=replace,proto3" json:"replace,omitempty"`
 	Unchanged bool            `protobuf:"varint,4,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
 	// From level 5.
+	Rebuild       v1.Rebuild  `protobuf:"varint,640,opt,name=rebuild,proto3,enum=tamp.v1.Rebuild" json:"rebuild,omitempty"`
 	Columns       *NewColumns `protobuf:"bytes,720,opt,name=columns,proto3" json:"columns,omitempty"`
 	ReadVersion   *uint64     `protobuf:"varint,750,opt,name=read_version,json=readVersion,proto3,oneof" json:"read_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -142,6 +143,13 @@ func (x *RareResult) GetUnchanged() bool {
 		return x.Unchanged
 	}
 	return false
+}
+
+func (x *RareResult) GetRebuild() v1.Rebuild {
+	if x != nil {
+		return x.Rebuild
+	}
+	return v1.Rebuild(0)
 }
 
 func (x *RareResult) GetColumns() *NewColumns {
@@ -558,13 +566,14 @@ var File_internal_wire_lease_proto protoreflect.FileDescriptor
 
 const file_internal_wire_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/lease.proto\x12\ttamp.wire\x1a\x19proto/tamp/v1/lease.proto\"\xf8\x01\n" +
+	"\x19internal/wire/lease.proto\x12\ttamp.wire\x1a\x19proto/tamp/v1/lease.proto\x1a\x1bproto/tamp/v1/rebuild.proto\"\xa5\x02\n" +
 	"\n" +
 	"RareResult\x12\x14\n" +
 	"\x05fault\x18\x01 \x01(\tR\x05fault\x12\x1a\n" +
 	"\breplaces\x18\x02 \x01(\tR\breplaces\x12.\n" +
 	"\areplace\x18\x03 \x01(\v2\x14.tamp.v1.ReplacementR\areplace\x12\x1c\n" +
-	"\tunchanged\x18\x04 \x01(\bR\tunchanged\x120\n" +
+	"\tunchanged\x18\x04 \x01(\bR\tunchanged\x12+\n" +
+	"\arebuild\x18\x80\x05 \x01(\x0e2\x10.tamp.v1.RebuildR\arebuild\x120\n" +
 	"\acolumns\x18\xd0\x05 \x01(\v2\x15.tamp.wire.NewColumnsR\acolumns\x12'\n" +
 	"\fread_version\x18\xee\x05 \x01(\x04H\x00R\vreadVersion\x88\x01\x01B\x0f\n" +
 	"\r_read_version\"e\n" +
@@ -636,16 +645,18 @@ var file_internal_wire_lease_proto_goTypes = []any{
 	(*SavedBlock)(nil),     // 5: tamp.wire.SavedBlock
 	(*SavedVerdicts)(nil),  // 6: tamp.wire.SavedVerdicts
 	(*v1.Replacement)(nil), // 7: tamp.v1.Replacement
+	(v1.Rebuild)(0),        // 8: tamp.v1.Rebuild
 }
 var file_internal_wire_lease_proto_depIdxs = []int32{
 	7, // 0: tamp.wire.RareResult.replace:type_name -> tamp.v1.Replacement
-	2, // 1: tamp.wire.RareResult.columns:type_name -> tamp.wire.NewColumns
-	0, // 2: tamp.wire.SavedLease.kind:type_name -> tamp.wire.LeaseKind
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	8, // 1: tamp.wire.RareResult.rebuild:type_name -> tamp.v1.Rebuild
+	2, // 2: tamp.wire.RareResult.columns:type_name -> tamp.wire.NewColumns
+	0, // 3: tamp.wire.SavedLease.kind:type_name -> tamp.wire.LeaseKind
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_lease_proto_init() }

@@ -70,6 +70,13 @@ func (m *RareResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if m.Rebuild != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Rebuild))
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Unchanged {
 		i--
 		if m.Unchanged {
@@ -461,6 +468,9 @@ func (m *RareResult) SizeVT() (n int) {
 	if m.Unchanged {
 		n += 2
 	}
+	if m.Rebuild != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Rebuild))
+	}
 	if m.Columns != nil {
 		l = m.Columns.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -763,6 +773,25 @@ func (m *RareResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unchanged = bool(v != 0)
+		case 640:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rebuild", wireType)
+			}
+			m.Rebuild = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Rebuild |= v1.Rebuild(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 720:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Columns", wireType)

@@ -68,7 +68,7 @@ func (x Takeover_Credentials) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Takeover_Credentials.Descriptor instead.
 func (Takeover_Credentials) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{7, 0}
+	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{8, 0}
 }
 
 // What a shard knows of a restore, a takeover or a move that is under way.
@@ -282,8 +282,10 @@ type GivenUpFiles struct {
 	Lacking []uint64 `protobuf:"varint,5,rep,packed,name=lacking,proto3" json:"lacking,omitempty"`
 	// That list is final for the tags up to this number.
 	CheckedThrough uint64 `protobuf:"varint,6,opt,name=checked_through,json=checkedThrough,proto3" json:"checked_through,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The tables that still list such files, as far as there is room. The others have them only in backups.
+	Unreadable    []*Unreadable `protobuf:"bytes,640,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GivenUpFiles) Reset() {
@@ -358,6 +360,65 @@ func (x *GivenUpFiles) GetCheckedThrough() uint64 {
 	return 0
 }
 
+func (x *GivenUpFiles) GetUnreadable() []*Unreadable {
+	if x != nil {
+		return x.Unreadable
+	}
+	return nil
+}
+
+type Unreadable struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
+	Files         uint64                 `protobuf:"varint,2,opt,name=files,proto3" json:"files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unreadable) Reset() {
+	*x = Unreadable{}
+	mi := &file_internal_wire_recovery_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unreadable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unreadable) ProtoMessage() {}
+
+func (x *Unreadable) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_recovery_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unreadable.ProtoReflect.Descriptor instead.
+func (*Unreadable) Descriptor() ([]byte, []int) {
+	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Unreadable) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *Unreadable) GetFiles() uint64 {
+	if x != nil {
+		return x.Files
+	}
+	return 0
+}
+
 // The last restore that took a shard back to a backup or a time. Shards that differ in it are not of one state.
 type Rewound struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -375,7 +436,7 @@ type Rewound struct {
 
 func (x *Rewound) Reset() {
 	*x = Rewound{}
-	mi := &file_internal_wire_recovery_proto_msgTypes[3]
+	mi := &file_internal_wire_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -387,7 +448,7 @@ func (x *Rewound) String() string {
 func (*Rewound) ProtoMessage() {}
 
 func (x *Rewound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_recovery_proto_msgTypes[3]
+	mi := &file_internal_wire_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -400,7 +461,7 @@ func (x *Rewound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewound.ProtoReflect.Descriptor instead.
 func (*Rewound) Descriptor() ([]byte, []int) {
-	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Rewound) GetNumber() uint64 {
@@ -442,7 +503,7 @@ type LeftStore struct {
 
 func (x *LeftStore) Reset() {
 	*x = LeftStore{}
-	mi := &file_internal_wire_recovery_proto_msgTypes[4]
+	mi := &file_internal_wire_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +515,7 @@ func (x *LeftStore) String() string {
 func (*LeftStore) ProtoMessage() {}
 
 func (x *LeftStore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_recovery_proto_msgTypes[4]
+	mi := &file_internal_wire_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +528,7 @@ func (x *LeftStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeftStore.ProtoReflect.Descriptor instead.
 func (*LeftStore) Descriptor() ([]byte, []int) {
-	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LeftStore) GetStore() *v1.Store {
@@ -506,7 +567,7 @@ type RecoveryStep struct {
 
 func (x *RecoveryStep) Reset() {
 	*x = RecoveryStep{}
-	mi := &file_internal_wire_recovery_proto_msgTypes[5]
+	mi := &file_internal_wire_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -518,7 +579,7 @@ func (x *RecoveryStep) String() string {
 func (*RecoveryStep) ProtoMessage() {}
 
 func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_recovery_proto_msgTypes[5]
+	mi := &file_internal_wire_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -531,7 +592,7 @@ func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep.ProtoReflect.Descriptor instead.
 func (*RecoveryStep) Descriptor() ([]byte, []int) {
-	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RecoveryStep) GetTenure() uint64 {
@@ -666,7 +727,7 @@ type AdoptedPiece struct {
 
 func (x *AdoptedPiece) Reset() {
 	*x = AdoptedPiece{}
-	mi := &file_internal_wire_recovery_proto_msgTypes[6]
+	mi := &file_internal_wire_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +739,7 @@ func (x *AdoptedPiece) String() string {
 func (*AdoptedPiece) ProtoMessage() {}
 
 func (x *AdoptedPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_recovery_proto_msgTypes[6]
+	mi := &file_internal_wire_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +752,7 @@ func (x *AdoptedPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptedPiece.ProtoReflect.Descriptor instead.
 func (*AdoptedPiece) Descriptor() ([]byte, []int) {
-	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AdoptedPiece) GetIndex() uint32 {
@@ -746,7 +807,7 @@ type Takeover struct {
 
 func (x *Takeover) Reset() {
 	*x = Takeover{}
-	mi := &file_internal_wire_recovery_proto_msgTypes[7]
+	mi := &file_internal_wire_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +819,7 @@ func (x *Takeover) String() string {
 func (*Takeover) ProtoMessage() {}
 
 func (x *Takeover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_recovery_proto_msgTypes[7]
+	mi := &file_internal_wire_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +832,7 @@ func (x *Takeover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
 func (*Takeover) Descriptor() ([]byte, []int) {
-	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Takeover) GetPieces() uint32 {
@@ -859,14 +920,21 @@ const file_internal_wire_recovery_proto_rawDesc = "" +
 	"\fKeptTakeover\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\x06R\arequest\x12.\n" +
 	"\x06report\x18\x02 \x01(\v2\x16.tamp.v1.ShardTakeoverR\x06report\x12\x17\n" +
-	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\"\xba\x01\n" +
+	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\"\xf2\x01\n" +
 	"\fGivenUpFiles\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x16\n" +
 	"\x06hashes\x18\x02 \x03(\x06R\x06hashes\x12\x16\n" +
 	"\x06tables\x18\x03 \x03(\x04R\x06tables\x12\x1b\n" +
 	"\tany_table\x18\x04 \x01(\bR\banyTable\x12\x18\n" +
 	"\alacking\x18\x05 \x03(\x04R\alacking\x12'\n" +
-	"\x0fchecked_through\x18\x06 \x01(\x04R\x0echeckedThrough\"j\n" +
+	"\x0fchecked_through\x18\x06 \x01(\x04R\x0echeckedThrough\x126\n" +
+	"\n" +
+	"unreadable\x18\x80\x05 \x03(\v2\x15.tamp.wire.UnreadableR\n" +
+	"unreadable\"8\n" +
+	"\n" +
+	"Unreadable\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x14\n" +
+	"\x05files\x18\x02 \x01(\x04R\x05files\"j\n" +
 	"\aRewound\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05point\x18\x02 \x01(\tR\x05point\x12\x17\n" +
@@ -919,41 +987,43 @@ func file_internal_wire_recovery_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_recovery_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_wire_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_wire_recovery_proto_goTypes = []any{
 	(Takeover_Credentials)(0), // 0: tamp.wire.Takeover.Credentials
 	(*Recovery)(nil),          // 1: tamp.wire.Recovery
 	(*KeptTakeover)(nil),      // 2: tamp.wire.KeptTakeover
 	(*GivenUpFiles)(nil),      // 3: tamp.wire.GivenUpFiles
-	(*Rewound)(nil),           // 4: tamp.wire.Rewound
-	(*LeftStore)(nil),         // 5: tamp.wire.LeftStore
-	(*RecoveryStep)(nil),      // 6: tamp.wire.RecoveryStep
-	(*AdoptedPiece)(nil),      // 7: tamp.wire.AdoptedPiece
-	(*Takeover)(nil),          // 8: tamp.wire.Takeover
-	(*v1.ShardTakeover)(nil),  // 9: tamp.v1.ShardTakeover
-	(*v1.Store)(nil),          // 10: tamp.v1.Store
-	(*ClusterRecord)(nil),     // 11: tamp.wire.ClusterRecord
-	(*v1.Settings)(nil),       // 12: tamp.v1.Settings
+	(*Unreadable)(nil),        // 4: tamp.wire.Unreadable
+	(*Rewound)(nil),           // 5: tamp.wire.Rewound
+	(*LeftStore)(nil),         // 6: tamp.wire.LeftStore
+	(*RecoveryStep)(nil),      // 7: tamp.wire.RecoveryStep
+	(*AdoptedPiece)(nil),      // 8: tamp.wire.AdoptedPiece
+	(*Takeover)(nil),          // 9: tamp.wire.Takeover
+	(*v1.ShardTakeover)(nil),  // 10: tamp.v1.ShardTakeover
+	(*v1.Store)(nil),          // 11: tamp.v1.Store
+	(*ClusterRecord)(nil),     // 12: tamp.wire.ClusterRecord
+	(*v1.Settings)(nil),       // 13: tamp.v1.Settings
 }
 var file_internal_wire_recovery_proto_depIdxs = []int32{
-	5,  // 0: tamp.wire.Recovery.left:type_name -> tamp.wire.LeftStore
-	4,  // 1: tamp.wire.Recovery.rewound:type_name -> tamp.wire.Rewound
+	6,  // 0: tamp.wire.Recovery.left:type_name -> tamp.wire.LeftStore
+	5,  // 1: tamp.wire.Recovery.rewound:type_name -> tamp.wire.Rewound
 	2,  // 2: tamp.wire.Recovery.last_takeover:type_name -> tamp.wire.KeptTakeover
-	9,  // 3: tamp.wire.KeptTakeover.report:type_name -> tamp.v1.ShardTakeover
-	10, // 4: tamp.wire.LeftStore.store:type_name -> tamp.v1.Store
-	7,  // 5: tamp.wire.RecoveryStep.piece:type_name -> tamp.wire.AdoptedPiece
-	8,  // 6: tamp.wire.RecoveryStep.take:type_name -> tamp.wire.Takeover
-	3,  // 7: tamp.wire.RecoveryStep.given_up:type_name -> tamp.wire.GivenUpFiles
-	11, // 8: tamp.wire.Takeover.record:type_name -> tamp.wire.ClusterRecord
-	12, // 9: tamp.wire.Takeover.settings:type_name -> tamp.v1.Settings
-	0,  // 10: tamp.wire.Takeover.credentials:type_name -> tamp.wire.Takeover.Credentials
-	5,  // 11: tamp.wire.Takeover.left:type_name -> tamp.wire.LeftStore
-	2,  // 12: tamp.wire.Takeover.report:type_name -> tamp.wire.KeptTakeover
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	10, // 3: tamp.wire.KeptTakeover.report:type_name -> tamp.v1.ShardTakeover
+	4,  // 4: tamp.wire.GivenUpFiles.unreadable:type_name -> tamp.wire.Unreadable
+	11, // 5: tamp.wire.LeftStore.store:type_name -> tamp.v1.Store
+	8,  // 6: tamp.wire.RecoveryStep.piece:type_name -> tamp.wire.AdoptedPiece
+	9,  // 7: tamp.wire.RecoveryStep.take:type_name -> tamp.wire.Takeover
+	3,  // 8: tamp.wire.RecoveryStep.given_up:type_name -> tamp.wire.GivenUpFiles
+	12, // 9: tamp.wire.Takeover.record:type_name -> tamp.wire.ClusterRecord
+	13, // 10: tamp.wire.Takeover.settings:type_name -> tamp.v1.Settings
+	0,  // 11: tamp.wire.Takeover.credentials:type_name -> tamp.wire.Takeover.Credentials
+	6,  // 12: tamp.wire.Takeover.left:type_name -> tamp.wire.LeftStore
+	2,  // 13: tamp.wire.Takeover.report:type_name -> tamp.wire.KeptTakeover
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_recovery_proto_init() }
@@ -962,7 +1032,7 @@ func file_internal_wire_recovery_proto_init() {
 		return
 	}
 	file_internal_wire_record_proto_init()
-	file_internal_wire_recovery_proto_msgTypes[5].OneofWrappers = []any{
+	file_internal_wire_recovery_proto_msgTypes[6].OneofWrappers = []any{
 		(*RecoveryStep_Ask)(nil),
 		(*RecoveryStep_Piece)(nil),
 		(*RecoveryStep_Take)(nil),
@@ -976,7 +1046,7 @@ func file_internal_wire_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_recovery_proto_rawDesc), len(file_internal_wire_recovery_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -86,6 +86,13 @@ func (o Operator) logMissing(ctx context.Context, h *holding, unticked func(size
 			}
 		}
 		next.Tables = append(next.Tables, uint64(image.ID()))
+		live := &wire.Unreadable{Table: uint64(image.ID())}
+		for range unticked(image.LiveSizes) {
+			live.Files++
+		}
+		if live.Files > 0 && len(next.Unreadable) < maxGivenUp {
+			next.Unreadable = append(next.Unreadable, live)
+		}
 		next.Lacking = sortedSet(append(next.Lacking, image.TagsNaming(h.tags, set.Has)...))
 	}
 	if next.Hashes, next.Tables = sortedSet(next.Hashes), sortedSet(next.Tables); len(next.Tables) > maxGivenUp {

@@ -155,7 +155,7 @@ func (p *plan) refuseLosses() error {
 		case s.recovery.GetRestoring() && p.point.isPast() && files.GetMissingFiles() == files.GetMissingOfBackups():
 			// The state that it goes back to has all its files. The backups that lack some are listed so.
 		case files.GetMissingFiles() > 0:
-			return refusef("%s. Put them back, or to give them up add --allow-missing", p.target.lack(files))
+			return refusef(`%s. Put them back, or to give them up add --allow-missing. Afterwards "tamp salvage" rebuilds those whose inputs are in the store`, p.target.lack(files))
 		case s.rolledBack:
 			return refusef("%s lacks links that shard %d has saved there, so it is empty, rolled back or the wrong store, and may lack later revocations and exports too. "+
 				"Bring the right one back, or to give those up add --allow-missing", p.target.location.GetEndpoint(), s.shard)

@@ -243,6 +243,7 @@ func (c *Catalog) Describe(s *tampv1.ShardStatus) {
 	s.GarbageOverdueMs = c.garbageOverdueMs()
 	c.describeBackups(s)
 	c.describeSalvage(s)
+	c.describeUnreadable(s)
 	if c.isClone() {
 		s.ClonedFrom = c.Parents()[0]
 	}

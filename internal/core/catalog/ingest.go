@@ -42,6 +42,9 @@ func (c *Catalog) commitIngest(l *lease, req *wire.Result, from Origin, original
 	if req.Drops != (wire.Drops{}) {
 		return invalid("an ingest has no inputs, so it can drop no rows")
 	}
+	if replay && original == nil && c.replayLost(l, req, from) {
+		return nil
+	}
 	if answer := c.judgeSequence(l, req); answer != nil {
 		return answer
 	}

@@ -47,7 +47,7 @@ func (c *Catalog) readyFor(s *step) bool {
 func (c *Catalog) addsToASlab(s *step) bool {
 	r := &s.result
 	return r.Token.Table != 0 && r.Token.Table == r.Table && r.Rare == nil && runstore.IsOne(r.Runs) &&
-		c.slabPool.Has(s.slab.CellHash()) && !c.verdicts.isCold(r.Token.Counter)
+		c.slabPool.Has(s.slab.CellHash()) && !c.verdicts.isCold(r.Token.Counter) && !c.mayBeReplayOfLost(r)
 }
 
 func (c *Catalog) needs(s *step) {
@@ -97,6 +97,7 @@ func (c *Catalog) needsOfResult(result *wire.Result) {
 		return
 	}
 	c.needsOfAdding(t, result.Runs)
+	c.needsOfRebuild(t, result)
 	if r := result.Rare.GetReplace(); r != nil {
 		most := t.mostWorkToScan(r.GetCells())
 		c.triedWork += most // A scan that meets a cold page does not return.

@@ -93,8 +93,8 @@ func (c *Catalog) removeFile(t *Table, req *tampv1.FileRemoval, inputs *wire.Fou
 		hazards = hazardsOfRemoving(inputs, hasVersionColumn(t.spec))
 	}
 	if len(hazards) > 0 {
-		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%q is kept, because %s. Replace it with a sound copy, or force its removal",
-			req.GetPath(), strings.Join(hazards, "; and because "))
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%q is kept, because %s. %s",
+			req.GetPath(), strings.Join(hazards, "; and because "), adviceOnKept(t, inputs))
 	}
 	if req.GetDryRun() {
 		return &wire.Outcome{Table: t.Info()}
@@ -106,6 +106,7 @@ func (c *Catalog) removeFile(t *Table, req *tampv1.FileRemoval, inputs *wire.Fou
 	facts.Written = t.version
 	rest := t.appendLive(nil, run.Place, facts, slices.Delete(kept, i, i+1))
 	left := c.replaceRuns(t, run.Span(), rest)
+	c.noteNoLongerListed(t, req.GetPath())
 	c.observer.Freed(t, run.Span(), left)
 	if len(left) > 0 {
 		c.noteWritten(t, run.Cell)
@@ -113,6 +114,14 @@ func (c *Catalog) removeFile(t *Table, req *tampv1.FileRemoval, inputs *wire.Fou
 		c.noteEmptied(t, run.Cell, t.version, false)
 	}
 	return nil
+}
+
+// adviceOnKept never suggests forcing a removal that would lose rows which the store has.
+func adviceOnKept(t *Table, inputs *wire.FoundInputs) string {
+	if inputs.GetFiles() > 0 {
+		return fmt.Sprintf(`Run "tamp table rebuild %s", which merges those again`, t.spec.GetName())
+	}
+	return "Replace it with a sound copy, or force its removal"
 }
 
 // noteWritten has a cell's newest run say that the cell changed in this version. An older run would not do:
@@ -129,16 +138,26 @@ func (c *Catalog) noteWritten(t *Table, cell Cell) {
 }
 
 // liveRunWith returns the live run in some cells that has a path, or the zero Run.
-func (t *tableState) liveRunWith(path string, cells *tampv1.Cells) (found Run) {
-	for end := (runstore.StretchEnd{Next: runstore.FirstPlaceIn(cells), More: true}); end.More && found.Record == ""; {
-		end = t.runs.Stretch(cells, math.MaxUint64, end.Next, func(run *Run) bool {
-			if t.holds(run, path) && t.Live(run) {
-				found = *run
-			}
-			return found.Record == ""
-		})
+func (t *tableState) liveRunWith(path string, cells *tampv1.Cells) Run {
+	for run := range t.liveRunsIn(cells) {
+		if t.holds(run, path) {
+			return *run
+		}
 	}
-	return found
+	return Run{}
+}
+
+// liveRunsIn yields the live runs of some cells. The Run is reused.
+func (t *tableState) liveRunsIn(cells *tampv1.Cells) iter.Seq[*Run] {
+	return func(yield func(*Run) bool) {
+		more := true
+		for end := (runstore.StretchEnd{Next: runstore.FirstPlaceIn(cells), More: true}); end.More && more; {
+			end = t.runs.Stretch(cells, math.MaxUint64, end.Next, func(run *Run) bool {
+				more = more && (!t.Live(run) || yield(run))
+				return more
+			})
+		}
+	}
 }
 
 // runToRemove returns the zero Run if there is none. It searches only if the door has not.
@@ -278,11 +297,17 @@ func (t *tableState) inputsOf(unneededToo bool, counts func(Successor) bool) *wi
 // commitReplacement puts an ingest's run in the place of a quarantined run or file. It is judged as a merge of
 // those which drops nothing, so a writer can mend a table this way but not take rows from it.
 func (c *Catalog) commitReplacement(l *lease, req *wire.Result, from Origin) *wire.Outcome {
+	if c.isRebuild(req) {
+		return c.commitRebuild(l, req, from)
+	}
 	t, out := l.table, sumRuns(req.Runs)
 	if out.runs != 1 || req.Producer != "" || req.Drops != (wire.Drops{}) {
 		return invalid("a replacement is one run, with no producer and no drops")
 	}
 	i := slices.IndexFunc(t.jobList, func(j *Job) bool { return j.Trouble.GetQuarantined() && j.positionOf(req.Rare.GetReplaces()) != 0 })
+	if i < 0 && req.Rare.GetRebuild() != tampv1.Rebuild_REBUILD_UNSPECIFIED {
+		return c.refuseForGood(l, req, invalid(`a file can be rebuilt only once the upgrade is finished: see "tamp upgrade status"`))
+	}
 	if i < 0 {
 		return c.refuseForGood(l, req, invalid("%q is in no quarantined run of this table", req.Rare.GetReplaces()))
 	}

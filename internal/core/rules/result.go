@@ -28,6 +28,9 @@ func CheckCommit(req *tampv1.CommitRequest) error {
 	if (len(req.GetDeclare()) > 0 || req.ReadVersion != nil) && req.GetReplaces() != "" {
 		return errors.New("the copy of a quarantined run has that run's rows, so it cannot declare columns or give a read_version")
 	}
+	if req.GetRebuild() != tampv1.Rebuild_REBUILD_UNSPECIFIED && req.GetReplaces() == "" {
+		return errors.New("a rebuild needs the path of the file that it replaces")
+	}
 	files := 0
 	for _, run := range req.GetRuns() {
 		if err := checkText("a partition", run.GetPartition(), maxLabelBytes); err != nil {
@@ -121,7 +124,7 @@ func (p *Packer) Pack(req *tampv1.CommitRequest) string {
 		return string(wire.AppendResult(nil, &r))
 	}
 	if req.GetReplaces() != "" || req.GetReplace() != nil || req.GetUnchanged() || len(req.GetDeclare()) > 0 || req.ReadVersion != nil {
-		r.Rare = &wire.RareResult{Replaces: req.GetReplaces(), Replace: req.GetReplace(), Unchanged: req.GetUnchanged(), Columns: newColumnsOf(req.GetDeclare())}
+		r.Rare = &wire.RareResult{Replaces: req.GetReplaces(), Rebuild: req.GetRebuild(), Replace: req.GetReplace(), Unchanged: req.GetUnchanged(), Columns: newColumnsOf(req.GetDeclare())}
 		r.Rare.ReadVersion = req.ReadVersion
 	}
 	// These hold a result of one file, so nothing is allocated for it.

@@ -32,7 +32,7 @@ func (c *Caller) confine(request any) *tampv1.Refusal {
 		return nil // It names no table.
 	case *tampv1.RenewRequest, *tampv1.CommitRequest, *tampv1.ReleaseRequest, *tampv1.DeclineRequest:
 		return nil // These reach only the caller's own leases.
-	case *tampv1.BeginIngestRequest, *tampv1.PinRequest, *tampv1.GetTableRequest, *tampv1.FindObjectRequest,
+	case *tampv1.BeginIngestRequest, *tampv1.PinRequest, *tampv1.GetTableRequest, *tampv1.FindObjectRequest, *tampv1.TraceFileRequest,
 		*tampv1.PruneFilesRequest, *tampv1.GetSchemaRequest, *tampv1.DeclareSchemaRequest, *tampv1.BeginEditionRequest, *tampv1.ClaimKeyRequest,
 		*tampv1.DeleteRowsRequest, *tampv1.ListDeletionsRequest, *tampv1.CancelDeletionRequest,
 		*tampv1.AlterTableRequest, *tampv1.DropTableRequest, *tampv1.CancelJobRequest, *tampv1.SubmitJobRequest:

@@ -39,6 +39,7 @@ http:
     - {selector: tamp.v1.Tamp.KeepBackup, post: /v1/backups/uses, body: "*"}
     - {selector: tamp.v1.Tamp.DeleteBackup, delete: "/v1/backups/held/{id}"}
     - {selector: tamp.v1.Tamp.FindUnknown, post: /v1/unknown, body: "*"}
+    - {selector: tamp.v1.Tamp.TraceFile, get: "/v1/tables/{table}/trace"}
     - {selector: tamp.v1.Tamp.FindObject, get: "/v1/tables/{table}/object"}
     - {selector: tamp.v1.Tamp.Init, post: /v1/init, body: "*"}
     - {selector: tamp.v1.Tamp.Configure, patch: /v1/settings, body: settings}

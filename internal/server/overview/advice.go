@@ -183,7 +183,7 @@ func (c *cluster) warn() {
 			warn("%s %s.", m.Name, warning)
 		}
 	}
-	c.Warnings = slices.Concat(c.Warnings, c.clockWarnings(), c.zoneWarnings(), chainWarnings(c.Shards), garbageWarnings(c.Shards), salvageWarnings(c.Totals))
+	c.Warnings = slices.Concat(c.Warnings, unreadableWarnings(c.Shards), c.clockWarnings(), c.zoneWarnings(), chainWarnings(c.Shards), garbageWarnings(c.Shards), salvageWarnings(c.Totals))
 	for _, s := range c.Shards {
 		for _, member := range s.Diverged {
 			warn(`The replica of shard %d on %s differs from the others, so the shard deletes nothing. See "Replicas differ" in the runbook.`,
@@ -220,7 +220,7 @@ func (c *cluster) warn() {
 			english.Plural(int(n), "table", ""))
 	}
 	if n := t.HeldFiles; n > 0 {
-		warn(`Kept because the outputs that replaced them are missing, the store refuses to delete them, or a cluster of an earlier release may need them: %s. See "Garbage is held" in the runbook.`,
+		warn(`Kept because the outputs that replaced them are missing, the store refuses to delete them, or a cluster of an earlier release may need them: %s. If "tamp verify" names a missing file, run "tamp table rebuild". See "Garbage is held" in the runbook.`,
 			english.Plural(int(n), "file", ""))
 	}
 }

@@ -18,6 +18,7 @@ func Confine(node *tampv1.NodeStatus, prefix string) {
 	node.History = nil
 	for _, shard := range slices.Concat(node.Shards, node.Moving) {
 		shard.ReadyFormats, shard.Ready = nil, nil
+		shard.UnreadableTables = slices.DeleteFunc(slices.Clone(shard.UnreadableTables), func(t *tampv1.UnreadableTable) bool { return !strings.HasPrefix(t.Name, prefix) })
 		shard.Unmended, _, _ = strings.Cut(shard.Unmended, ":")
 		if chain := shard.Chain; chain.GetTrouble() != "" || len(chain.GetFaults()) > 0 {
 			chain.Trouble, chain.Faults = withheld, nil

@@ -804,16 +804,18 @@ type ShardStatus struct {
 	Term         uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	AppliedIndex uint64 `protobuf:"varint,5,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// The members that a recovering replica has not heard from.
-	WaitingFor      []uint64 `protobuf:"varint,6,rep,packed,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
-	Tables          uint64   `protobuf:"varint,7,opt,name=tables,proto3" json:"tables,omitempty"`
-	Files           uint64   `protobuf:"varint,8,opt,name=files,proto3" json:"files,omitempty"`
-	BacklogRuns     uint64   `protobuf:"varint,9,opt,name=backlog_runs,json=backlogRuns,proto3" json:"backlog_runs,omitempty"`
-	GarbageFiles    uint64   `protobuf:"varint,10,opt,name=garbage_files,json=garbageFiles,proto3" json:"garbage_files,omitempty"`
-	HeldFiles       uint64   `protobuf:"varint,11,opt,name=held_files,json=heldFiles,proto3" json:"held_files,omitempty"`
-	OpenLeases      uint64   `protobuf:"varint,12,opt,name=open_leases,json=openLeases,proto3" json:"open_leases,omitempty"`
-	RunningJobs     uint64   `protobuf:"varint,13,opt,name=running_jobs,json=runningJobs,proto3" json:"running_jobs,omitempty"`
-	WaitingJobs     uint64   `protobuf:"varint,14,opt,name=waiting_jobs,json=waitingJobs,proto3" json:"waiting_jobs,omitempty"`
-	QuarantinedRuns uint64   `protobuf:"varint,15,opt,name=quarantined_runs,json=quarantinedRuns,proto3" json:"quarantined_runs,omitempty"`
+	WaitingFor   []uint64 `protobuf:"varint,6,rep,packed,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	Tables       uint64   `protobuf:"varint,7,opt,name=tables,proto3" json:"tables,omitempty"`
+	Files        uint64   `protobuf:"varint,8,opt,name=files,proto3" json:"files,omitempty"`
+	BacklogRuns  uint64   `protobuf:"varint,9,opt,name=backlog_runs,json=backlogRuns,proto3" json:"backlog_runs,omitempty"`
+	GarbageFiles uint64   `protobuf:"varint,10,opt,name=garbage_files,json=garbageFiles,proto3" json:"garbage_files,omitempty"`
+	HeldFiles    uint64   `protobuf:"varint,11,opt,name=held_files,json=heldFiles,proto3" json:"held_files,omitempty"`
+	// The first 100.
+	UnreadableTables []*UnreadableTable `protobuf:"bytes,640,rep,name=unreadable_tables,json=unreadableTables,proto3" json:"unreadable_tables,omitempty"`
+	OpenLeases       uint64             `protobuf:"varint,12,opt,name=open_leases,json=openLeases,proto3" json:"open_leases,omitempty"`
+	RunningJobs      uint64             `protobuf:"varint,13,opt,name=running_jobs,json=runningJobs,proto3" json:"running_jobs,omitempty"`
+	WaitingJobs      uint64             `protobuf:"varint,14,opt,name=waiting_jobs,json=waitingJobs,proto3" json:"waiting_jobs,omitempty"`
+	QuarantinedRuns  uint64             `protobuf:"varint,15,opt,name=quarantined_runs,json=quarantinedRuns,proto3" json:"quarantined_runs,omitempty"`
 	// Totals since init.
 	CommittedJobs uint64 `protobuf:"varint,16,opt,name=committed_jobs,json=committedJobs,proto3" json:"committed_jobs,omitempty"`
 	RetiredFiles  uint64 `protobuf:"varint,17,opt,name=retired_files,json=retiredFiles,proto3" json:"retired_files,omitempty"`
@@ -1024,6 +1026,13 @@ func (x *ShardStatus) GetHeldFiles() uint64 {
 		return x.HeldFiles
 	}
 	return 0
+}
+
+func (x *ShardStatus) GetUnreadableTables() []*UnreadableTable {
+	if x != nil {
+		return x.UnreadableTables
+	}
+	return nil
 }
 
 func (x *ShardStatus) GetOpenLeases() uint64 {
@@ -2737,7 +2746,7 @@ var File_proto_tamp_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/tamp/v1/cluster.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x1cproto/tamp/v1/balancer.proto\x1a\x19proto/tamp/v1/chain.proto\x1a\x1bproto/tamp/v1/history.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x19proto/tamp/v1/table.proto\"\x9a\x01\n" +
+	"\x1bproto/tamp/v1/cluster.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x1cproto/tamp/v1/balancer.proto\x1a\x19proto/tamp/v1/chain.proto\x1a\x1bproto/tamp/v1/history.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x1bproto/tamp/v1/rebuild.proto\x1a\x19proto/tamp/v1/table.proto\"\x9a\x01\n" +
 	"\x05Store\x12\x1a\n" +
 	"\bendpoint\x18\x01 \x01(\tR\bendpoint\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x16\n" +
@@ -2796,7 +2805,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x05level\x18e \x01(\rR\x05level\"4\n" +
 	"\x06Parent\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
-	"\x06backup\x18\x02 \x01(\tR\x06backup\"\x95\x15\n" +
+	"\x06backup\x18\x02 \x01(\tR\x06backup\"\xdd\x15\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.tamp.v1.ReplicaStateR\x05state\x12\x16\n" +
@@ -2811,7 +2820,8 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\rgarbage_files\x18\n" +
 	" \x01(\x04R\fgarbageFiles\x12\x1d\n" +
 	"\n" +
-	"held_files\x18\v \x01(\x04R\theldFiles\x12\x1f\n" +
+	"held_files\x18\v \x01(\x04R\theldFiles\x12F\n" +
+	"\x11unreadable_tables\x18\x80\x05 \x03(\v2\x18.tamp.v1.UnreadableTableR\x10unreadableTables\x12\x1f\n" +
 	"\vopen_leases\x18\f \x01(\x04R\n" +
 	"openLeases\x12!\n" +
 	"\frunning_jobs\x18\r \x01(\x04R\vrunningJobs\x12!\n" +
@@ -3051,34 +3061,35 @@ func file_proto_tamp_v1_cluster_proto_rawDescGZIP() []byte {
 var file_proto_tamp_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_proto_tamp_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_proto_tamp_v1_cluster_proto_goTypes = []any{
-	(ReplicaState)(0),      // 0: tamp.v1.ReplicaState
-	(FindingKind)(0),       // 1: tamp.v1.FindingKind
-	(*Store)(nil),          // 2: tamp.v1.Store
-	(*Settings)(nil),       // 3: tamp.v1.Settings
-	(*StoreMove)(nil),      // 4: tamp.v1.StoreMove
-	(*BuildList)(nil),      // 5: tamp.v1.BuildList
-	(*Genesis)(nil),        // 6: tamp.v1.Genesis
-	(*Parent)(nil),         // 7: tamp.v1.Parent
-	(*ShardStatus)(nil),    // 8: tamp.v1.ShardStatus
-	(*ReadyWork)(nil),      // 9: tamp.v1.ReadyWork
-	(*NodeStatus)(nil),     // 10: tamp.v1.NodeStatus
-	(*Resource)(nil),       // 11: tamp.v1.Resource
-	(*NodeDetail)(nil),     // 12: tamp.v1.NodeDetail
-	(*Backlog)(nil),        // 13: tamp.v1.Backlog
-	(*Histogram)(nil),      // 14: tamp.v1.Histogram
-	(*Worker)(nil),         // 15: tamp.v1.Worker
-	(*Diagnosis)(nil),      // 16: tamp.v1.Diagnosis
-	(*Finding)(nil),        // 17: tamp.v1.Finding
-	(*ClusterStatus)(nil),  // 18: tamp.v1.ClusterStatus
-	(*MemberStatus)(nil),   // 19: tamp.v1.MemberStatus
-	(*Member)(nil),         // 20: tamp.v1.Member
-	(*ChainStatus)(nil),    // 21: tamp.v1.ChainStatus
-	(Growth)(0),            // 22: tamp.v1.Growth
-	(*Credential)(nil),     // 23: tamp.v1.Credential
-	(*History)(nil),        // 24: tamp.v1.History
-	(*BalancerStatus)(nil), // 25: tamp.v1.BalancerStatus
-	(*Placement)(nil),      // 26: tamp.v1.Placement
-	(*Table)(nil),          // 27: tamp.v1.Table
+	(ReplicaState)(0),       // 0: tamp.v1.ReplicaState
+	(FindingKind)(0),        // 1: tamp.v1.FindingKind
+	(*Store)(nil),           // 2: tamp.v1.Store
+	(*Settings)(nil),        // 3: tamp.v1.Settings
+	(*StoreMove)(nil),       // 4: tamp.v1.StoreMove
+	(*BuildList)(nil),       // 5: tamp.v1.BuildList
+	(*Genesis)(nil),         // 6: tamp.v1.Genesis
+	(*Parent)(nil),          // 7: tamp.v1.Parent
+	(*ShardStatus)(nil),     // 8: tamp.v1.ShardStatus
+	(*ReadyWork)(nil),       // 9: tamp.v1.ReadyWork
+	(*NodeStatus)(nil),      // 10: tamp.v1.NodeStatus
+	(*Resource)(nil),        // 11: tamp.v1.Resource
+	(*NodeDetail)(nil),      // 12: tamp.v1.NodeDetail
+	(*Backlog)(nil),         // 13: tamp.v1.Backlog
+	(*Histogram)(nil),       // 14: tamp.v1.Histogram
+	(*Worker)(nil),          // 15: tamp.v1.Worker
+	(*Diagnosis)(nil),       // 16: tamp.v1.Diagnosis
+	(*Finding)(nil),         // 17: tamp.v1.Finding
+	(*ClusterStatus)(nil),   // 18: tamp.v1.ClusterStatus
+	(*MemberStatus)(nil),    // 19: tamp.v1.MemberStatus
+	(*Member)(nil),          // 20: tamp.v1.Member
+	(*UnreadableTable)(nil), // 21: tamp.v1.UnreadableTable
+	(*ChainStatus)(nil),     // 22: tamp.v1.ChainStatus
+	(Growth)(0),             // 23: tamp.v1.Growth
+	(*Credential)(nil),      // 24: tamp.v1.Credential
+	(*History)(nil),         // 25: tamp.v1.History
+	(*BalancerStatus)(nil),  // 26: tamp.v1.BalancerStatus
+	(*Placement)(nil),       // 27: tamp.v1.Placement
+	(*Table)(nil),           // 28: tamp.v1.Table
 }
 var file_proto_tamp_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: tamp.v1.Settings.store:type_name -> tamp.v1.Store
@@ -3088,46 +3099,47 @@ var file_proto_tamp_v1_cluster_proto_depIdxs = []int32{
 	3,  // 4: tamp.v1.Genesis.settings:type_name -> tamp.v1.Settings
 	7,  // 5: tamp.v1.Genesis.cloned_from:type_name -> tamp.v1.Parent
 	0,  // 6: tamp.v1.ShardStatus.state:type_name -> tamp.v1.ReplicaState
-	21, // 7: tamp.v1.ShardStatus.chain:type_name -> tamp.v1.ChainStatus
-	7,  // 8: tamp.v1.ShardStatus.cloned_from:type_name -> tamp.v1.Parent
-	9,  // 9: tamp.v1.ShardStatus.ready:type_name -> tamp.v1.ReadyWork
-	22, // 10: tamp.v1.ShardStatus.finished_growth:type_name -> tamp.v1.Growth
-	6,  // 11: tamp.v1.NodeStatus.genesis:type_name -> tamp.v1.Genesis
-	23, // 12: tamp.v1.NodeStatus.caller:type_name -> tamp.v1.Credential
-	3,  // 13: tamp.v1.NodeStatus.settings:type_name -> tamp.v1.Settings
-	8,  // 14: tamp.v1.NodeStatus.shards:type_name -> tamp.v1.ShardStatus
-	24, // 15: tamp.v1.NodeStatus.history:type_name -> tamp.v1.History
-	12, // 16: tamp.v1.NodeStatus.detail:type_name -> tamp.v1.NodeDetail
-	11, // 17: tamp.v1.NodeStatus.resources:type_name -> tamp.v1.Resource
-	25, // 18: tamp.v1.NodeStatus.balancer:type_name -> tamp.v1.BalancerStatus
-	26, // 19: tamp.v1.NodeStatus.placement:type_name -> tamp.v1.Placement
-	8,  // 20: tamp.v1.NodeStatus.moving:type_name -> tamp.v1.ShardStatus
-	15, // 21: tamp.v1.NodeDetail.workers:type_name -> tamp.v1.Worker
-	27, // 22: tamp.v1.NodeDetail.worst_tables:type_name -> tamp.v1.Table
-	14, // 23: tamp.v1.NodeDetail.commit_seconds:type_name -> tamp.v1.Histogram
-	14, // 24: tamp.v1.NodeDetail.start_delay_seconds:type_name -> tamp.v1.Histogram
-	14, // 25: tamp.v1.NodeDetail.batch_commands:type_name -> tamp.v1.Histogram
-	16, // 26: tamp.v1.NodeDetail.diagnosis:type_name -> tamp.v1.Diagnosis
-	13, // 27: tamp.v1.NodeDetail.backlogs:type_name -> tamp.v1.Backlog
-	27, // 28: tamp.v1.Diagnosis.table:type_name -> tamp.v1.Table
-	17, // 29: tamp.v1.Diagnosis.findings:type_name -> tamp.v1.Finding
-	1,  // 30: tamp.v1.Finding.kind:type_name -> tamp.v1.FindingKind
-	6,  // 31: tamp.v1.ClusterStatus.genesis:type_name -> tamp.v1.Genesis
-	19, // 32: tamp.v1.ClusterStatus.members:type_name -> tamp.v1.MemberStatus
-	26, // 33: tamp.v1.ClusterStatus.placement:type_name -> tamp.v1.Placement
-	8,  // 34: tamp.v1.ClusterStatus.shards:type_name -> tamp.v1.ShardStatus
-	8,  // 35: tamp.v1.ClusterStatus.totals:type_name -> tamp.v1.ShardStatus
-	15, // 36: tamp.v1.ClusterStatus.workers:type_name -> tamp.v1.Worker
-	27, // 37: tamp.v1.ClusterStatus.worst_tables:type_name -> tamp.v1.Table
-	24, // 38: tamp.v1.ClusterStatus.history:type_name -> tamp.v1.History
-	16, // 39: tamp.v1.ClusterStatus.diagnosis:type_name -> tamp.v1.Diagnosis
-	25, // 40: tamp.v1.ClusterStatus.balancer:type_name -> tamp.v1.BalancerStatus
-	10, // 41: tamp.v1.MemberStatus.status:type_name -> tamp.v1.NodeStatus
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	21, // 7: tamp.v1.ShardStatus.unreadable_tables:type_name -> tamp.v1.UnreadableTable
+	22, // 8: tamp.v1.ShardStatus.chain:type_name -> tamp.v1.ChainStatus
+	7,  // 9: tamp.v1.ShardStatus.cloned_from:type_name -> tamp.v1.Parent
+	9,  // 10: tamp.v1.ShardStatus.ready:type_name -> tamp.v1.ReadyWork
+	23, // 11: tamp.v1.ShardStatus.finished_growth:type_name -> tamp.v1.Growth
+	6,  // 12: tamp.v1.NodeStatus.genesis:type_name -> tamp.v1.Genesis
+	24, // 13: tamp.v1.NodeStatus.caller:type_name -> tamp.v1.Credential
+	3,  // 14: tamp.v1.NodeStatus.settings:type_name -> tamp.v1.Settings
+	8,  // 15: tamp.v1.NodeStatus.shards:type_name -> tamp.v1.ShardStatus
+	25, // 16: tamp.v1.NodeStatus.history:type_name -> tamp.v1.History
+	12, // 17: tamp.v1.NodeStatus.detail:type_name -> tamp.v1.NodeDetail
+	11, // 18: tamp.v1.NodeStatus.resources:type_name -> tamp.v1.Resource
+	26, // 19: tamp.v1.NodeStatus.balancer:type_name -> tamp.v1.BalancerStatus
+	27, // 20: tamp.v1.NodeStatus.placement:type_name -> tamp.v1.Placement
+	8,  // 21: tamp.v1.NodeStatus.moving:type_name -> tamp.v1.ShardStatus
+	15, // 22: tamp.v1.NodeDetail.workers:type_name -> tamp.v1.Worker
+	28, // 23: tamp.v1.NodeDetail.worst_tables:type_name -> tamp.v1.Table
+	14, // 24: tamp.v1.NodeDetail.commit_seconds:type_name -> tamp.v1.Histogram
+	14, // 25: tamp.v1.NodeDetail.start_delay_seconds:type_name -> tamp.v1.Histogram
+	14, // 26: tamp.v1.NodeDetail.batch_commands:type_name -> tamp.v1.Histogram
+	16, // 27: tamp.v1.NodeDetail.diagnosis:type_name -> tamp.v1.Diagnosis
+	13, // 28: tamp.v1.NodeDetail.backlogs:type_name -> tamp.v1.Backlog
+	28, // 29: tamp.v1.Diagnosis.table:type_name -> tamp.v1.Table
+	17, // 30: tamp.v1.Diagnosis.findings:type_name -> tamp.v1.Finding
+	1,  // 31: tamp.v1.Finding.kind:type_name -> tamp.v1.FindingKind
+	6,  // 32: tamp.v1.ClusterStatus.genesis:type_name -> tamp.v1.Genesis
+	19, // 33: tamp.v1.ClusterStatus.members:type_name -> tamp.v1.MemberStatus
+	27, // 34: tamp.v1.ClusterStatus.placement:type_name -> tamp.v1.Placement
+	8,  // 35: tamp.v1.ClusterStatus.shards:type_name -> tamp.v1.ShardStatus
+	8,  // 36: tamp.v1.ClusterStatus.totals:type_name -> tamp.v1.ShardStatus
+	15, // 37: tamp.v1.ClusterStatus.workers:type_name -> tamp.v1.Worker
+	28, // 38: tamp.v1.ClusterStatus.worst_tables:type_name -> tamp.v1.Table
+	25, // 39: tamp.v1.ClusterStatus.history:type_name -> tamp.v1.History
+	16, // 40: tamp.v1.ClusterStatus.diagnosis:type_name -> tamp.v1.Diagnosis
+	26, // 41: tamp.v1.ClusterStatus.balancer:type_name -> tamp.v1.BalancerStatus
+	10, // 42: tamp.v1.MemberStatus.status:type_name -> tamp.v1.NodeStatus
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_cluster_proto_init() }
@@ -3140,6 +3152,7 @@ func file_proto_tamp_v1_cluster_proto_init() {
 	file_proto_tamp_v1_chain_proto_init()
 	file_proto_tamp_v1_history_proto_init()
 	file_proto_tamp_v1_placement_proto_init()
+	file_proto_tamp_v1_rebuild_proto_init()
 	file_proto_tamp_v1_table_proto_init()
 	file_proto_tamp_v1_cluster_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}

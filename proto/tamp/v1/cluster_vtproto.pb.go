@@ -621,6 +621,20 @@ func (m *ShardStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if len(m.UnreadableTables) > 0 {
+		for iNdEx := len(m.UnreadableTables) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.UnreadableTables[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x28
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if m.MergedRuns != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MergedRuns))
 		i--
@@ -2895,6 +2909,12 @@ func (m *ShardStatus) SizeVT() (n int) {
 	}
 	if m.MergedRuns != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MergedRuns))
+	}
+	if len(m.UnreadableTables) > 0 {
+		for _, e := range m.UnreadableTables {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.LostChanges != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostChanges))
@@ -6458,6 +6478,40 @@ func (m *ShardStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 640:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreadableTables", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnreadableTables = append(m.UnreadableTables, &UnreadableTable{})
+			if err := m.UnreadableTables[len(m.UnreadableTables)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 770:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostChanges", wireType)

@@ -1082,6 +1082,9 @@ type CommitRequest struct {
 	// Optional, for an ingest of one run: the path of a file of a quarantined run. The new run takes that
 	// run's place, and must have the same rows.
 	Replaces string `protobuf:"bytes,6,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	// Optional, with replaces: the path is that of any live file, which the store has lost. The commit's run has that file's cell,
+	// and one file to take its place. Needs level 5.
+	Rebuild Rebuild `protobuf:"varint,640,opt,name=rebuild,proto3,enum=tamp.v1.Rebuild" json:"rebuild,omitempty"`
 	// Optional, for an ingest: cells whose rows go in the same version in which its runs come.
 	Replace *Replacement `protobuf:"bytes,7,opt,name=replace,proto3" json:"replace,omitempty"`
 	// For an attempt: the sum, over the files that the worker was given, of 2^32 and the CRC32C of the path.
@@ -1174,6 +1177,13 @@ func (x *CommitRequest) GetReplaces() string {
 		return x.Replaces
 	}
 	return ""
+}
+
+func (x *CommitRequest) GetRebuild() Rebuild {
+	if x != nil {
+		return x.Rebuild
+	}
+	return Rebuild_REBUILD_UNSPECIFIED
 }
 
 func (x *CommitRequest) GetReplace() *Replacement {
@@ -1634,7 +1644,7 @@ var File_proto_tamp_v1_lease_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x19proto/tamp/v1/lease.proto\x12\atamp.v1\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x1bproto/tamp/v1/rewrite.proto\x1a\x1aproto/tamp/v1/schema.proto\x1a\x19proto/tamp/v1/table.proto\"\x90\x01\n" +
+	"\x19proto/tamp/v1/lease.proto\x12\atamp.v1\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x1bproto/tamp/v1/rebuild.proto\x1a\x1bproto/tamp/v1/rewrite.proto\x1a\x1aproto/tamp/v1/schema.proto\x1a\x19proto/tamp/v1/table.proto\"\x90\x01\n" +
 	"\x05Token\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\aR\vincarnation\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x18\n" +
@@ -1700,14 +1710,15 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\adeleted\x18\x05 \x01(\x04R\adeleted\x12\x16\n" +
 	"\x06folded\x18\x06 \x01(\x04R\x06folded\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12#\n" +
-	"\rcolumn_digest\x18\x04 \x01(\x06R\fcolumnDigest\"\xb4\x03\n" +
+	"\rcolumn_digest\x18\x04 \x01(\x06R\fcolumnDigest\"\xe1\x03\n" +
 	"\rCommitRequest\x12$\n" +
 	"\x05token\x18\x01 \x01(\v2\x0e.tamp.v1.TokenR\x05token\x12 \n" +
 	"\x04runs\x18\x02 \x03(\v2\f.tamp.v1.RunR\x04runs\x12$\n" +
 	"\x05drops\x18\x03 \x01(\v2\x0e.tamp.v1.DropsR\x05drops\x12\x1a\n" +
 	"\bproducer\x18\x04 \x01(\tR\bproducer\x12\x1a\n" +
 	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12\x1a\n" +
-	"\breplaces\x18\x06 \x01(\tR\breplaces\x12.\n" +
+	"\breplaces\x18\x06 \x01(\tR\breplaces\x12+\n" +
+	"\arebuild\x18\x80\x05 \x01(\x0e2\x10.tamp.v1.RebuildR\arebuild\x12.\n" +
 	"\areplace\x18\a \x01(\v2\x14.tamp.v1.ReplacementR\areplace\x12\x1f\n" +
 	"\vinputs_hash\x18\b \x01(\x06R\n" +
 	"inputsHash\x12\x1c\n" +
@@ -1822,8 +1833,9 @@ var file_proto_tamp_v1_lease_proto_goTypes = []any{
 	(*Store)(nil),                // 20: tamp.v1.Store
 	(*Run)(nil),                  // 21: tamp.v1.Run
 	(*Rewrite)(nil),              // 22: tamp.v1.Rewrite
-	(*DeclareSchemaRequest)(nil), // 23: tamp.v1.DeclareSchemaRequest
-	(*Cells)(nil),                // 24: tamp.v1.Cells
+	(Rebuild)(0),                 // 23: tamp.v1.Rebuild
+	(*DeclareSchemaRequest)(nil), // 24: tamp.v1.DeclareSchemaRequest
+	(*Cells)(nil),                // 25: tamp.v1.Cells
 }
 var file_proto_tamp_v1_lease_proto_depIdxs = []int32{
 	3,  // 0: tamp.v1.Lease.token:type_name -> tamp.v1.Token
@@ -1836,19 +1848,20 @@ var file_proto_tamp_v1_lease_proto_depIdxs = []int32{
 	3,  // 7: tamp.v1.CommitRequest.token:type_name -> tamp.v1.Token
 	21, // 8: tamp.v1.CommitRequest.runs:type_name -> tamp.v1.Run
 	12, // 9: tamp.v1.CommitRequest.drops:type_name -> tamp.v1.Drops
-	14, // 10: tamp.v1.CommitRequest.replace:type_name -> tamp.v1.Replacement
-	23, // 11: tamp.v1.CommitRequest.declare:type_name -> tamp.v1.DeclareSchemaRequest
-	24, // 12: tamp.v1.Replacement.cells:type_name -> tamp.v1.Cells
-	15, // 13: tamp.v1.Replacement.read:type_name -> tamp.v1.CellVersion
-	3,  // 14: tamp.v1.ReleaseRequest.token:type_name -> tamp.v1.Token
-	0,  // 15: tamp.v1.ReleaseRequest.cause:type_name -> tamp.v1.ReleaseCause
-	1,  // 16: tamp.v1.Verdict.kind:type_name -> tamp.v1.VerdictKind
-	2,  // 17: tamp.v1.Refusal.code:type_name -> tamp.v1.RefusalCode
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	23, // 10: tamp.v1.CommitRequest.rebuild:type_name -> tamp.v1.Rebuild
+	14, // 11: tamp.v1.CommitRequest.replace:type_name -> tamp.v1.Replacement
+	24, // 12: tamp.v1.CommitRequest.declare:type_name -> tamp.v1.DeclareSchemaRequest
+	25, // 13: tamp.v1.Replacement.cells:type_name -> tamp.v1.Cells
+	15, // 14: tamp.v1.Replacement.read:type_name -> tamp.v1.CellVersion
+	3,  // 15: tamp.v1.ReleaseRequest.token:type_name -> tamp.v1.Token
+	0,  // 16: tamp.v1.ReleaseRequest.cause:type_name -> tamp.v1.ReleaseCause
+	1,  // 17: tamp.v1.Verdict.kind:type_name -> tamp.v1.VerdictKind
+	2,  // 18: tamp.v1.Refusal.code:type_name -> tamp.v1.RefusalCode
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_lease_proto_init() }
@@ -1857,6 +1870,7 @@ func file_proto_tamp_v1_lease_proto_init() {
 		return
 	}
 	file_proto_tamp_v1_cluster_proto_init()
+	file_proto_tamp_v1_rebuild_proto_init()
 	file_proto_tamp_v1_rewrite_proto_init()
 	file_proto_tamp_v1_schema_proto_init()
 	file_proto_tamp_v1_table_proto_init()

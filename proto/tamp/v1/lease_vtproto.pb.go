@@ -781,6 +781,13 @@ func (m *CommitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x82
 		}
 	}
+	if m.Rebuild != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Rebuild))
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Unchanged {
 		i--
 		if m.Unchanged {
@@ -1547,6 +1554,9 @@ func (m *CommitRequest) SizeVT() (n int) {
 	}
 	if m.Unchanged {
 		n += 2
+	}
+	if m.Rebuild != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Rebuild))
 	}
 	if len(m.Declare) > 0 {
 		for _, e := range m.Declare {
@@ -3750,6 +3760,25 @@ func (m *CommitRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unchanged = bool(v != 0)
+		case 640:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rebuild", wireType)
+			}
+			m.Rebuild = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Rebuild |= Rebuild(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 720:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Declare", wireType)

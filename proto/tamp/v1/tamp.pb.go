@@ -2576,7 +2576,7 @@ var File_proto_tamp_v1_tamp_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\n" +
-	"\x18proto/tamp/v1/tamp.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1aproto/tamp/v1/backup.proto\x1a\x19proto/tamp/v1/check.proto\x1a\x19proto/tamp/v1/clone.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x1cproto/tamp/v1/deletion.proto\x1a proto/tamp/v1/downsampling.proto\x1a\x1bproto/tamp/v1/iceberg.proto\x1a\x18proto/tamp/v1/join.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x18proto/tamp/v1/once.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x1dproto/tamp/v1/predicate.proto\x1a\x19proto/tamp/v1/prune.proto\x1a\x1cproto/tamp/v1/recovery.proto\x1a\x1bproto/tamp/v1/salvage.proto\x1a\x1aproto/tamp/v1/schema.proto\x1a\x19proto/tamp/v1/table.proto\"O\n" +
+	"\x18proto/tamp/v1/tamp.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1aproto/tamp/v1/backup.proto\x1a\x19proto/tamp/v1/check.proto\x1a\x19proto/tamp/v1/clone.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x1cproto/tamp/v1/deletion.proto\x1a proto/tamp/v1/downsampling.proto\x1a\x1bproto/tamp/v1/iceberg.proto\x1a\x18proto/tamp/v1/join.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x18proto/tamp/v1/once.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x1dproto/tamp/v1/predicate.proto\x1a\x19proto/tamp/v1/prune.proto\x1a\x1bproto/tamp/v1/rebuild.proto\x1a\x1cproto/tamp/v1/recovery.proto\x1a\x1bproto/tamp/v1/salvage.proto\x1a\x1aproto/tamp/v1/schema.proto\x1a\x19proto/tamp/v1/table.proto\"O\n" +
 	"\x0eSessionRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12#\n" +
 	"\x05calls\x18\x02 \x03(\v2\r.tamp.v1.CallR\x05calls\"\xa3\x01\n" +
@@ -2786,7 +2786,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x11JOB_STATE_RUNNING\x10\x01\x12\x15\n" +
 	"\x11JOB_STATE_WAITING\x10\x02\x12\x19\n" +
 	"\x15JOB_STATE_QUARANTINED\x10\x03\x12\x17\n" +
-	"\x13JOB_STATE_SUSPECTED\x10\x042\xb3\x1a\n" +
+	"\x13JOB_STATE_SUSPECTED\x10\x042\xef\x1a\n" +
 	"\x04Tamp\x12@\n" +
 	"\aSession\x12\x17.tamp.v1.SessionRequest\x1a\x18.tamp.v1.SessionResponse(\x010\x01\x12:\n" +
 	"\vBeginIngest\x12\x1b.tamp.v1.BeginIngestRequest\x1a\x0e.tamp.v1.Lease\x12*\n" +
@@ -2817,7 +2817,8 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"ListTables\x12\x1a.tamp.v1.ListTablesRequest\x1a\x1b.tamp.v1.ListTablesResponse0\x01\x12?\n" +
 	"\bListJobs\x12\x18.tamp.v1.ListJobsRequest\x1a\x19.tamp.v1.ListJobsResponse\x126\n" +
 	"\tCancelJob\x12\x19.tamp.v1.CancelJobRequest\x1a\x0e.tamp.v1.Table\x12H\n" +
-	"\vFindUnknown\x12\x1b.tamp.v1.FindUnknownRequest\x1a\x1c.tamp.v1.FindUnknownResponse\x12E\n" +
+	"\vFindUnknown\x12\x1b.tamp.v1.FindUnknownRequest\x1a\x1c.tamp.v1.FindUnknownResponse\x12:\n" +
+	"\tTraceFile\x12\x19.tamp.v1.TraceFileRequest\x1a\x12.tamp.v1.FileTrace\x12E\n" +
 	"\n" +
 	"FindObject\x12\x1a.tamp.v1.FindObjectRequest\x1a\x1b.tamp.v1.FindObjectResponse\x129\n" +
 	"\x06Import\x12\x16.tamp.v1.ImportRequest\x1a\x17.tamp.v1.ImportResponse\x12A\n" +
@@ -2935,49 +2936,51 @@ var file_proto_tamp_v1_tamp_proto_goTypes = []any{
 	(*DeleteRowsRequest)(nil),       // 67: tamp.v1.DeleteRowsRequest
 	(*ListDeletionsRequest)(nil),    // 68: tamp.v1.ListDeletionsRequest
 	(*CancelDeletionRequest)(nil),   // 69: tamp.v1.CancelDeletionRequest
-	(*ImportRequest)(nil),           // 70: tamp.v1.ImportRequest
-	(*ListUnneededRequest)(nil),     // 71: tamp.v1.ListUnneededRequest
-	(*ReleaseUnneededRequest)(nil),  // 72: tamp.v1.ReleaseUnneededRequest
-	(*SubmitJobRequest)(nil),        // 73: tamp.v1.SubmitJobRequest
-	(*CreateCredentialRequest)(nil), // 74: tamp.v1.CreateCredentialRequest
-	(*RevokeCredentialRequest)(nil), // 75: tamp.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),  // 76: tamp.v1.ListCredentialsRequest
-	(*CreateBackupRequest)(nil),     // 77: tamp.v1.CreateBackupRequest
-	(*ListHeldBackupsRequest)(nil),  // 78: tamp.v1.ListHeldBackupsRequest
-	(*KeepBackupRequest)(nil),       // 79: tamp.v1.KeepBackupRequest
-	(*DeleteBackupRequest)(nil),     // 80: tamp.v1.DeleteBackupRequest
-	(*TakeoverRequest)(nil),         // 81: tamp.v1.TakeoverRequest
-	(*CheckRestoreRequest)(nil),     // 82: tamp.v1.CheckRestoreRequest
-	(*CheckCloneRequest)(nil),       // 83: tamp.v1.CheckCloneRequest
-	(*SalvageRequest)(nil),          // 84: tamp.v1.SalvageRequest
-	(*EarlierUploadsRequest)(nil),   // 85: tamp.v1.EarlierUploadsRequest
-	(*CheckStoreRequest)(nil),       // 86: tamp.v1.CheckStoreRequest
-	(*AddNodesRequest)(nil),         // 87: tamp.v1.AddNodesRequest
-	(*RemoveNodesRequest)(nil),      // 88: tamp.v1.RemoveNodesRequest
-	(*ListAddressesRequest)(nil),    // 89: tamp.v1.ListAddressesRequest
-	(*CheckOutputsResponse)(nil),    // 90: tamp.v1.CheckOutputsResponse
-	(*Edition)(nil),                 // 91: tamp.v1.Edition
-	(*TableSchema)(nil),             // 92: tamp.v1.TableSchema
-	(*PruneFilesResponse)(nil),      // 93: tamp.v1.PruneFilesResponse
-	(*Deletion)(nil),                // 94: tamp.v1.Deletion
-	(*DeletionList)(nil),            // 95: tamp.v1.DeletionList
-	(*ImportResponse)(nil),          // 96: tamp.v1.ImportResponse
-	(*Unneeded)(nil),                // 97: tamp.v1.Unneeded
-	(*SubmitJobResponse)(nil),       // 98: tamp.v1.SubmitJobResponse
-	(*Credential)(nil),              // 99: tamp.v1.Credential
-	(*CredentialList)(nil),          // 100: tamp.v1.CredentialList
-	(*Backup)(nil),                  // 101: tamp.v1.Backup
-	(*HeldBackups)(nil),             // 102: tamp.v1.HeldBackups
-	(*NodeStatus)(nil),              // 103: tamp.v1.NodeStatus
-	(*TakeoverReport)(nil),          // 104: tamp.v1.TakeoverReport
-	(*RestorePlan)(nil),             // 105: tamp.v1.RestorePlan
-	(*ClonePlan)(nil),               // 106: tamp.v1.ClonePlan
-	(*SalvageReport)(nil),           // 107: tamp.v1.SalvageReport
-	(*EarlierUploads)(nil),          // 108: tamp.v1.EarlierUploads
-	(*StoreCheck)(nil),              // 109: tamp.v1.StoreCheck
-	(*Placement)(nil),               // 110: tamp.v1.Placement
-	(*AddressList)(nil),             // 111: tamp.v1.AddressList
-	(*ClusterStatus)(nil),           // 112: tamp.v1.ClusterStatus
+	(*TraceFileRequest)(nil),        // 70: tamp.v1.TraceFileRequest
+	(*ImportRequest)(nil),           // 71: tamp.v1.ImportRequest
+	(*ListUnneededRequest)(nil),     // 72: tamp.v1.ListUnneededRequest
+	(*ReleaseUnneededRequest)(nil),  // 73: tamp.v1.ReleaseUnneededRequest
+	(*SubmitJobRequest)(nil),        // 74: tamp.v1.SubmitJobRequest
+	(*CreateCredentialRequest)(nil), // 75: tamp.v1.CreateCredentialRequest
+	(*RevokeCredentialRequest)(nil), // 76: tamp.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),  // 77: tamp.v1.ListCredentialsRequest
+	(*CreateBackupRequest)(nil),     // 78: tamp.v1.CreateBackupRequest
+	(*ListHeldBackupsRequest)(nil),  // 79: tamp.v1.ListHeldBackupsRequest
+	(*KeepBackupRequest)(nil),       // 80: tamp.v1.KeepBackupRequest
+	(*DeleteBackupRequest)(nil),     // 81: tamp.v1.DeleteBackupRequest
+	(*TakeoverRequest)(nil),         // 82: tamp.v1.TakeoverRequest
+	(*CheckRestoreRequest)(nil),     // 83: tamp.v1.CheckRestoreRequest
+	(*CheckCloneRequest)(nil),       // 84: tamp.v1.CheckCloneRequest
+	(*SalvageRequest)(nil),          // 85: tamp.v1.SalvageRequest
+	(*EarlierUploadsRequest)(nil),   // 86: tamp.v1.EarlierUploadsRequest
+	(*CheckStoreRequest)(nil),       // 87: tamp.v1.CheckStoreRequest
+	(*AddNodesRequest)(nil),         // 88: tamp.v1.AddNodesRequest
+	(*RemoveNodesRequest)(nil),      // 89: tamp.v1.RemoveNodesRequest
+	(*ListAddressesRequest)(nil),    // 90: tamp.v1.ListAddressesRequest
+	(*CheckOutputsResponse)(nil),    // 91: tamp.v1.CheckOutputsResponse
+	(*Edition)(nil),                 // 92: tamp.v1.Edition
+	(*TableSchema)(nil),             // 93: tamp.v1.TableSchema
+	(*PruneFilesResponse)(nil),      // 94: tamp.v1.PruneFilesResponse
+	(*Deletion)(nil),                // 95: tamp.v1.Deletion
+	(*DeletionList)(nil),            // 96: tamp.v1.DeletionList
+	(*FileTrace)(nil),               // 97: tamp.v1.FileTrace
+	(*ImportResponse)(nil),          // 98: tamp.v1.ImportResponse
+	(*Unneeded)(nil),                // 99: tamp.v1.Unneeded
+	(*SubmitJobResponse)(nil),       // 100: tamp.v1.SubmitJobResponse
+	(*Credential)(nil),              // 101: tamp.v1.Credential
+	(*CredentialList)(nil),          // 102: tamp.v1.CredentialList
+	(*Backup)(nil),                  // 103: tamp.v1.Backup
+	(*HeldBackups)(nil),             // 104: tamp.v1.HeldBackups
+	(*NodeStatus)(nil),              // 105: tamp.v1.NodeStatus
+	(*TakeoverReport)(nil),          // 106: tamp.v1.TakeoverReport
+	(*RestorePlan)(nil),             // 107: tamp.v1.RestorePlan
+	(*ClonePlan)(nil),               // 108: tamp.v1.ClonePlan
+	(*SalvageReport)(nil),           // 109: tamp.v1.SalvageReport
+	(*EarlierUploads)(nil),          // 110: tamp.v1.EarlierUploads
+	(*StoreCheck)(nil),              // 111: tamp.v1.StoreCheck
+	(*Placement)(nil),               // 112: tamp.v1.Placement
+	(*AddressList)(nil),             // 113: tamp.v1.AddressList
+	(*ClusterStatus)(nil),           // 114: tamp.v1.ClusterStatus
 }
 var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	3,   // 0: tamp.v1.SessionRequest.calls:type_name -> tamp.v1.Call
@@ -3046,88 +3049,90 @@ var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	18,  // 63: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
 	21,  // 64: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
 	24,  // 65: tamp.v1.Tamp.FindUnknown:input_type -> tamp.v1.FindUnknownRequest
-	22,  // 66: tamp.v1.Tamp.FindObject:input_type -> tamp.v1.FindObjectRequest
-	70,  // 67: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
-	71,  // 68: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
-	72,  // 69: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
-	73,  // 70: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
-	74,  // 71: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
-	75,  // 72: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
-	76,  // 73: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
-	77,  // 74: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
-	78,  // 75: tamp.v1.Tamp.ListHeldBackups:input_type -> tamp.v1.ListHeldBackupsRequest
-	79,  // 76: tamp.v1.Tamp.KeepBackup:input_type -> tamp.v1.KeepBackupRequest
-	80,  // 77: tamp.v1.Tamp.DeleteBackup:input_type -> tamp.v1.DeleteBackupRequest
-	26,  // 78: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
-	29,  // 79: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
-	27,  // 80: tamp.v1.Tamp.FinishUpgrade:input_type -> tamp.v1.FinishUpgradeRequest
-	30,  // 81: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
-	81,  // 82: tamp.v1.Tamp.Takeover:input_type -> tamp.v1.TakeoverRequest
-	82,  // 83: tamp.v1.Tamp.CheckRestore:input_type -> tamp.v1.CheckRestoreRequest
-	83,  // 84: tamp.v1.Tamp.CheckClone:input_type -> tamp.v1.CheckCloneRequest
-	84,  // 85: tamp.v1.Tamp.Salvage:input_type -> tamp.v1.SalvageRequest
-	85,  // 86: tamp.v1.Tamp.CountEarlierUploads:input_type -> tamp.v1.EarlierUploadsRequest
-	86,  // 87: tamp.v1.Tamp.CheckStore:input_type -> tamp.v1.CheckStoreRequest
-	87,  // 88: tamp.v1.Tamp.AddNodes:input_type -> tamp.v1.AddNodesRequest
-	88,  // 89: tamp.v1.Tamp.RemoveNodes:input_type -> tamp.v1.RemoveNodesRequest
-	89,  // 90: tamp.v1.Tamp.ListAddresses:input_type -> tamp.v1.ListAddressesRequest
-	31,  // 91: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
-	32,  // 92: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
-	2,   // 93: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
-	41,  // 94: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
-	41,  // 95: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
-	41,  // 96: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
-	42,  // 97: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
-	42,  // 98: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
-	42,  // 99: tamp.v1.Tamp.ClaimKey:output_type -> tamp.v1.Verdict
-	42,  // 100: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
-	6,   // 101: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
-	90,  // 102: tamp.v1.Tamp.CheckOutputs:output_type -> tamp.v1.CheckOutputsResponse
-	8,   // 103: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
-	91,  // 104: tamp.v1.Tamp.BeginEdition:output_type -> tamp.v1.Edition
-	11,  // 105: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
-	45,  // 106: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
-	45,  // 107: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
-	92,  // 108: tamp.v1.Tamp.GetSchema:output_type -> tamp.v1.TableSchema
-	93,  // 109: tamp.v1.Tamp.PruneFiles:output_type -> tamp.v1.PruneFilesResponse
-	92,  // 110: tamp.v1.Tamp.DeclareSchema:output_type -> tamp.v1.TableSchema
-	94,  // 111: tamp.v1.Tamp.DeleteRows:output_type -> tamp.v1.Deletion
-	95,  // 112: tamp.v1.Tamp.ListDeletions:output_type -> tamp.v1.DeletionList
-	94,  // 113: tamp.v1.Tamp.CancelDeletion:output_type -> tamp.v1.Deletion
-	45,  // 114: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
-	17,  // 115: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
-	20,  // 116: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
-	45,  // 117: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
-	25,  // 118: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
-	23,  // 119: tamp.v1.Tamp.FindObject:output_type -> tamp.v1.FindObjectResponse
-	96,  // 120: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
-	97,  // 121: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
-	45,  // 122: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
-	98,  // 123: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
-	99,  // 124: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
-	99,  // 125: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
-	100, // 126: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
-	101, // 127: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
-	102, // 128: tamp.v1.Tamp.ListHeldBackups:output_type -> tamp.v1.HeldBackups
-	101, // 129: tamp.v1.Tamp.KeepBackup:output_type -> tamp.v1.Backup
-	101, // 130: tamp.v1.Tamp.DeleteBackup:output_type -> tamp.v1.Backup
-	103, // 131: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
-	60,  // 132: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
-	28,  // 133: tamp.v1.Tamp.FinishUpgrade:output_type -> tamp.v1.FinishUpgradeResponse
-	103, // 134: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
-	104, // 135: tamp.v1.Tamp.Takeover:output_type -> tamp.v1.TakeoverReport
-	105, // 136: tamp.v1.Tamp.CheckRestore:output_type -> tamp.v1.RestorePlan
-	106, // 137: tamp.v1.Tamp.CheckClone:output_type -> tamp.v1.ClonePlan
-	107, // 138: tamp.v1.Tamp.Salvage:output_type -> tamp.v1.SalvageReport
-	108, // 139: tamp.v1.Tamp.CountEarlierUploads:output_type -> tamp.v1.EarlierUploads
-	109, // 140: tamp.v1.Tamp.CheckStore:output_type -> tamp.v1.StoreCheck
-	110, // 141: tamp.v1.Tamp.AddNodes:output_type -> tamp.v1.Placement
-	110, // 142: tamp.v1.Tamp.RemoveNodes:output_type -> tamp.v1.Placement
-	111, // 143: tamp.v1.Tamp.ListAddresses:output_type -> tamp.v1.AddressList
-	103, // 144: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
-	112, // 145: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
-	93,  // [93:146] is the sub-list for method output_type
-	40,  // [40:93] is the sub-list for method input_type
+	70,  // 66: tamp.v1.Tamp.TraceFile:input_type -> tamp.v1.TraceFileRequest
+	22,  // 67: tamp.v1.Tamp.FindObject:input_type -> tamp.v1.FindObjectRequest
+	71,  // 68: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
+	72,  // 69: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
+	73,  // 70: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
+	74,  // 71: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
+	75,  // 72: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
+	76,  // 73: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
+	77,  // 74: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
+	78,  // 75: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
+	79,  // 76: tamp.v1.Tamp.ListHeldBackups:input_type -> tamp.v1.ListHeldBackupsRequest
+	80,  // 77: tamp.v1.Tamp.KeepBackup:input_type -> tamp.v1.KeepBackupRequest
+	81,  // 78: tamp.v1.Tamp.DeleteBackup:input_type -> tamp.v1.DeleteBackupRequest
+	26,  // 79: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
+	29,  // 80: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
+	27,  // 81: tamp.v1.Tamp.FinishUpgrade:input_type -> tamp.v1.FinishUpgradeRequest
+	30,  // 82: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
+	82,  // 83: tamp.v1.Tamp.Takeover:input_type -> tamp.v1.TakeoverRequest
+	83,  // 84: tamp.v1.Tamp.CheckRestore:input_type -> tamp.v1.CheckRestoreRequest
+	84,  // 85: tamp.v1.Tamp.CheckClone:input_type -> tamp.v1.CheckCloneRequest
+	85,  // 86: tamp.v1.Tamp.Salvage:input_type -> tamp.v1.SalvageRequest
+	86,  // 87: tamp.v1.Tamp.CountEarlierUploads:input_type -> tamp.v1.EarlierUploadsRequest
+	87,  // 88: tamp.v1.Tamp.CheckStore:input_type -> tamp.v1.CheckStoreRequest
+	88,  // 89: tamp.v1.Tamp.AddNodes:input_type -> tamp.v1.AddNodesRequest
+	89,  // 90: tamp.v1.Tamp.RemoveNodes:input_type -> tamp.v1.RemoveNodesRequest
+	90,  // 91: tamp.v1.Tamp.ListAddresses:input_type -> tamp.v1.ListAddressesRequest
+	31,  // 92: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
+	32,  // 93: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
+	2,   // 94: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
+	41,  // 95: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
+	41,  // 96: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
+	41,  // 97: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
+	42,  // 98: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
+	42,  // 99: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
+	42,  // 100: tamp.v1.Tamp.ClaimKey:output_type -> tamp.v1.Verdict
+	42,  // 101: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
+	6,   // 102: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
+	91,  // 103: tamp.v1.Tamp.CheckOutputs:output_type -> tamp.v1.CheckOutputsResponse
+	8,   // 104: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
+	92,  // 105: tamp.v1.Tamp.BeginEdition:output_type -> tamp.v1.Edition
+	11,  // 106: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
+	45,  // 107: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
+	45,  // 108: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
+	93,  // 109: tamp.v1.Tamp.GetSchema:output_type -> tamp.v1.TableSchema
+	94,  // 110: tamp.v1.Tamp.PruneFiles:output_type -> tamp.v1.PruneFilesResponse
+	93,  // 111: tamp.v1.Tamp.DeclareSchema:output_type -> tamp.v1.TableSchema
+	95,  // 112: tamp.v1.Tamp.DeleteRows:output_type -> tamp.v1.Deletion
+	96,  // 113: tamp.v1.Tamp.ListDeletions:output_type -> tamp.v1.DeletionList
+	95,  // 114: tamp.v1.Tamp.CancelDeletion:output_type -> tamp.v1.Deletion
+	45,  // 115: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
+	17,  // 116: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
+	20,  // 117: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
+	45,  // 118: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
+	25,  // 119: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
+	97,  // 120: tamp.v1.Tamp.TraceFile:output_type -> tamp.v1.FileTrace
+	23,  // 121: tamp.v1.Tamp.FindObject:output_type -> tamp.v1.FindObjectResponse
+	98,  // 122: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
+	99,  // 123: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
+	45,  // 124: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
+	100, // 125: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
+	101, // 126: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
+	101, // 127: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
+	102, // 128: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
+	103, // 129: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
+	104, // 130: tamp.v1.Tamp.ListHeldBackups:output_type -> tamp.v1.HeldBackups
+	103, // 131: tamp.v1.Tamp.KeepBackup:output_type -> tamp.v1.Backup
+	103, // 132: tamp.v1.Tamp.DeleteBackup:output_type -> tamp.v1.Backup
+	105, // 133: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
+	60,  // 134: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
+	28,  // 135: tamp.v1.Tamp.FinishUpgrade:output_type -> tamp.v1.FinishUpgradeResponse
+	105, // 136: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
+	106, // 137: tamp.v1.Tamp.Takeover:output_type -> tamp.v1.TakeoverReport
+	107, // 138: tamp.v1.Tamp.CheckRestore:output_type -> tamp.v1.RestorePlan
+	108, // 139: tamp.v1.Tamp.CheckClone:output_type -> tamp.v1.ClonePlan
+	109, // 140: tamp.v1.Tamp.Salvage:output_type -> tamp.v1.SalvageReport
+	110, // 141: tamp.v1.Tamp.CountEarlierUploads:output_type -> tamp.v1.EarlierUploads
+	111, // 142: tamp.v1.Tamp.CheckStore:output_type -> tamp.v1.StoreCheck
+	112, // 143: tamp.v1.Tamp.AddNodes:output_type -> tamp.v1.Placement
+	112, // 144: tamp.v1.Tamp.RemoveNodes:output_type -> tamp.v1.Placement
+	113, // 145: tamp.v1.Tamp.ListAddresses:output_type -> tamp.v1.AddressList
+	105, // 146: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
+	114, // 147: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
+	94,  // [94:148] is the sub-list for method output_type
+	40,  // [40:94] is the sub-list for method input_type
 	40,  // [40:40] is the sub-list for extension type_name
 	40,  // [40:40] is the sub-list for extension extendee
 	0,   // [0:40] is the sub-list for field type_name
@@ -3153,6 +3158,7 @@ func file_proto_tamp_v1_tamp_proto_init() {
 	file_proto_tamp_v1_placement_proto_init()
 	file_proto_tamp_v1_predicate_proto_init()
 	file_proto_tamp_v1_prune_proto_init()
+	file_proto_tamp_v1_rebuild_proto_init()
 	file_proto_tamp_v1_recovery_proto_init()
 	file_proto_tamp_v1_salvage_proto_init()
 	file_proto_tamp_v1_schema_proto_init()

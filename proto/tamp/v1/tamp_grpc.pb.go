@@ -45,6 +45,7 @@ const (
 	Tamp_ListJobs_FullMethodName            = "/tamp.v1.Tamp/ListJobs"
 	Tamp_CancelJob_FullMethodName           = "/tamp.v1.Tamp/CancelJob"
 	Tamp_FindUnknown_FullMethodName         = "/tamp.v1.Tamp/FindUnknown"
+	Tamp_TraceFile_FullMethodName           = "/tamp.v1.Tamp/TraceFile"
 	Tamp_FindObject_FullMethodName          = "/tamp.v1.Tamp/FindObject"
 	Tamp_Import_FullMethodName              = "/tamp.v1.Tamp/Import"
 	Tamp_ListUnneeded_FullMethodName        = "/tamp.v1.Tamp/ListUnneeded"
@@ -122,6 +123,8 @@ type TampClient interface {
 	CancelJob(ctx context.Context, in *CancelJobRequest, opts ...grpc.CallOption) (*Table, error)
 	// Of some objects that were seen in the store, returns those that Tamp neither uses nor will collect.
 	FindUnknown(ctx context.Context, in *FindUnknownRequest, opts ...grpc.CallOption) (*FindUnknownResponse, error)
+	// Says which files a live one was merged from, so that it can be rebuilt if the store loses it.
+	TraceFile(ctx context.Context, in *TraceFileRequest, opts ...grpc.CallOption) (*FileTrace, error)
 	// Looks in the cluster's store for an object under a lease's prefix, to show that its writer uses that very store.
 	FindObject(ctx context.Context, in *FindObjectRequest, opts ...grpc.CallOption) (*FindObjectResponse, error)
 	Import(ctx context.Context, in *ImportRequest, opts ...grpc.CallOption) (*ImportResponse, error)
@@ -465,6 +468,16 @@ func (c *tampClient) FindUnknown(ctx context.Context, in *FindUnknownRequest, op
 	return out, nil
 }
 
+func (c *tampClient) TraceFile(ctx context.Context, in *TraceFileRequest, opts ...grpc.CallOption) (*FileTrace, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FileTrace)
+	err := c.cc.Invoke(ctx, Tamp_TraceFile_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *tampClient) FindObject(ctx context.Context, in *FindObjectRequest, opts ...grpc.CallOption) (*FindObjectResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(FindObjectResponse)
@@ -792,6 +805,8 @@ type TampServer interface {
 	CancelJob(context.Context, *CancelJobRequest) (*Table, error)
 	// Of some objects that were seen in the store, returns those that Tamp neither uses nor will collect.
 	FindUnknown(context.Context, *FindUnknownRequest) (*FindUnknownResponse, error)
+	// Says which files a live one was merged from, so that it can be rebuilt if the store loses it.
+	TraceFile(context.Context, *TraceFileRequest) (*FileTrace, error)
 	// Looks in the cluster's store for an object under a lease's prefix, to show that its writer uses that very store.
 	FindObject(context.Context, *FindObjectRequest) (*FindObjectResponse, error)
 	Import(context.Context, *ImportRequest) (*ImportResponse, error)
@@ -928,6 +943,9 @@ func (UnimplementedTampServer) CancelJob(context.Context, *CancelJobRequest) (*T
 }
 func (UnimplementedTampServer) FindUnknown(context.Context, *FindUnknownRequest) (*FindUnknownResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FindUnknown not implemented")
+}
+func (UnimplementedTampServer) TraceFile(context.Context, *TraceFileRequest) (*FileTrace, error) {
+	return nil, status.Error(codes.Unimplemented, "method TraceFile not implemented")
 }
 func (UnimplementedTampServer) FindObject(context.Context, *FindObjectRequest) (*FindObjectResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FindObject not implemented")
@@ -1459,6 +1477,24 @@ func _Tamp_FindUnknown_Handler(srv interface{}, ctx context.Context, dec func(in
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(TampServer).FindUnknown(ctx, req.(*FindUnknownRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Tamp_TraceFile_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TraceFileRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TampServer).TraceFile(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tamp_TraceFile_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TampServer).TraceFile(ctx, req.(*TraceFileRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -2036,6 +2072,10 @@ var Tamp_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FindUnknown",
 			Handler:    _Tamp_FindUnknown_Handler,
+		},
+		{
+			MethodName: "TraceFile",
+			Handler:    _Tamp_TraceFile_Handler,
 		},
 		{
 			MethodName: "FindObject",

@@ -1,0 +1,17 @@
+package client
+
+import (
+	"context"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// TraceFile says which files a live one was merged from, or which producer's commit it may be.
+func (c *Client) TraceFile(ctx context.Context, table, path string) (*tampv1.FileTrace, error) {
+	return unary(ctx, c, tampv1.TampClient.TraceFile, &tampv1.TraceFileRequest{Table: table, Path: path})
+}
+
+// CommitRebuild is Commit for a file that takes the place of a lost one. The run has that one file, and the lost file's cell.
+func (in *Ingest) CommitRebuild(ctx context.Context, lostPath string, run *tampv1.Run, how tampv1.Rebuild) (version uint64, err error) {
+	return in.commit(ctx, &tampv1.CommitRequest{Token: in.GetToken(), Runs: []*tampv1.Run{run}, Replaces: lostPath, Rebuild: how})
+}

@@ -1,0 +1,126 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/quarrystone/tamp/internal/words"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/tableops"
+)
+
+// A report names this many of a file's ancestors.
+const namedAncestors = 20
+
+type tableRebuildCmd struct {
+	tableArg
+	Contents       bool `help:"Also find files that have the right size and other rows, by reading the whole table."`
+	DryRun         bool `commandLineOnly:"" help:"Only look for the files to merge."`
+	AcceptDataLoss bool `commandLineOnly:"" help:"Where the result does not match, take it all the same. Rows are then missing, and in a newest-wins table older values may show again."`
+	UndoDeletions  bool `commandLineOnly:"" help:"With --accept-data-loss: go on in a table from which rows have been deleted, although they may come back. Then repeat those deletions."`
+	connectFlags
+}
+
+func (*tableRebuildCmd) Help() string {
+	return "The merge runs in this process. Its result takes the lost file's place only if the row count, the key range and the digest match. Repeating it is safe."
+}
+
+func (c *tableRebuildCmd) Run(ctx context.Context, out *console) error {
+	if c.UndoDeletions && !c.AcceptDataLoss {
+		return usagef("--undo-deletions goes with --accept-data-loss")
+	}
+	return rebuildTable(ctx, out, c.connectFlags, tableops.RebuildOptions{
+		Table: c.Table, Contents: c.Contents, DryRun: c.DryRun, AcceptDataLoss: c.AcceptDataLoss, UndoDeletions: c.UndoDeletions,
+	})
+}
+
+func rebuildTable(ctx context.Context, out *console, flags connectFlags, o tableops.RebuildOptions) error {
+	return flags.operate(ctx, func(cluster tableops.Cluster) error {
+		files, err := cluster.Rebuild(ctx, o)
+		left := 0
+		for _, f := range files {
+			if printRebuilt(out, o.Table, f); f.New == nil {
+				left++
+			}
+		}
+		switch {
+		case err != nil:
+			return err
+		case len(files) == 0:
+			fmt.Fprintf(out.stdout, "Table %s lacks no file.\n", words.Printable(o.Table))
+		case left > 0 && !o.DryRun:
+			return fmt.Errorf("table %q still lacks %s", o.Table, words.Plural(left, "file"))
+		}
+		return nil
+	})
+}
+
+func printRebuilt(out *console, table string, f tableops.RebuiltFile) {
+	say := func(format string, args ...any) {
+		fmt.Fprintln(out.stdout, words.Printable(fmt.Sprintf(format, args...)))
+	}
+	what := fmt.Sprintf("%s of table %s (%s)", f.Old.Path, table, words.Plural(f.Old.Rows, "row"))
+	switch {
+	case f.Exact:
+		say("Rebuilt %s from %s.", what, words.Plural(len(f.Survivors), "file"))
+		return
+	case f.Obstacle == "":
+		say("Would rebuild %s from %s.", what, words.Plural(len(f.Survivors), "file"))
+		return
+	case f.New != nil:
+		say("Replaced %s by a file of %s, since %s.", what, words.Plural(f.New.Rows, "row"), f.Obstacle)
+	default:
+		say("Lost: %s, since %s.", what, f.Obstacle)
+	}
+	name := func(label string, paths []string) {
+		for _, path := range paths[:min(len(paths), namedAncestors)] {
+			say("  %s: %s", label, path)
+		}
+		if len(paths) > namedAncestors {
+			say("  and %d more", len(paths)-namedAncestors)
+		}
+	}
+	switch name("Lost ancestor", f.Lost); {
+	case f.New != nil && len(f.Lost) > 0:
+		say("  Write the rows of those again, with a new sequence or none.")
+	case f.New != nil:
+	case len(f.Survivors) > 0:
+		name("Kept ancestor", f.Survivors)
+		say(`  Put back what is lost, and repeat this. Or, to keep the rows that survive, run "tamp table rebuild %s --accept-data-loss".`, table)
+	default:
+		for _, in := range f.Ingests {
+			say("  It has rows of sequence %d of producer %q. After a recovery, a replay of that sequence takes its place.", in.Sequence, in.Producer)
+		}
+		if len(f.Ingests) == 0 && len(f.Lost) == 0 {
+			say("  If a producer wrote it, and a recovery gave it up, a replay of that sequence takes its place.")
+		}
+		say(`  If you have a copy, see "tamp table replace-file". If its rows are nowhere else, "tamp table remove-file" gives them up.`)
+	}
+}
+
+// rebuildUnreadable is the part of a salvage that mends the tables whose files a recovery gave up. With no names it takes all.
+func rebuildUnreadable(ctx context.Context, out *console, flags connectFlags, names []string, dryRun bool) error {
+	var failures []error
+	// A status names only some of the tables, so it is read until it has no new one.
+	for tried, more := map[string]bool{}, true; more; {
+		var status *tampv1.ClusterStatus
+		if err := flags.call(ctx, func(ctx context.Context, conn *connection) (err error) {
+			status, err = conn.Overview(ctx, conn.address, "")
+			return err
+		}); err != nil {
+			return errors.Join(append(failures, err)...)
+		}
+		more = false
+		for _, shard := range status.GetShards() {
+			for _, t := range shard.GetUnreadableTables() {
+				if !tried[t.Name] && (len(names) == 0 || slices.Contains(names, t.Name)) {
+					tried[t.Name], more = true, true
+					failures = append(failures, rebuildTable(ctx, out, flags, tableops.RebuildOptions{Table: t.Name, DryRun: dryRun}))
+				}
+			}
+		}
+	}
+	return errors.Join(failures...)
+}

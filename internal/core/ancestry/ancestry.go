@@ -1,0 +1,92 @@
+// Package ancestry chooses the surviving files from which a lost file can be merged again.
+//
+// A missing file is replaced by the inputs of the merge that wrote it, and so on through the generations. Those inputs have
+// the rows of all that merge's outputs, so no other output of it may be read beside them, nor any file that was merged
+// from one. Say that a and b were merged into x and y, and those with c into z. If z and x are missing, the plan is
+// a, b and c. It sets y aside, since a and b have its rows.
+//
+// The merge of a plan may also have rows of the lost file's siblings. Its caller cuts those off by the lost file's key range.
+package ancestry
+
+import (
+	"strings"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A Plan says what to merge.
+type Plan struct {
+	// Inputs are in the store, and are oldest first.
+	Inputs []string
+	// Lost are missing, and have no known ancestors. Their rows are not in the inputs.
+	Lost []string
+	// SetAside are in the store, and are left out because their own ancestors are read.
+	SetAside []string
+}
+
+type planner struct {
+	makers  map[string]*tampv1.PastMerge
+	has     func(path string) bool
+	opened  map[*tampv1.PastMerge]bool
+	descent map[*tampv1.PastMerge]bool
+}
+
+// Of plans the rebuild of a file. has reports whether an ancestor is in the store, and may be asked again about the same one.
+func Of(path string, trace *tampv1.FileTrace, has func(path string) bool) Plan {
+	p := &planner{makers: map[string]*tampv1.PastMerge{}, opened: map[*tampv1.PastMerge]bool{}}
+	p.has = func(other string) bool { return other != path && has(other) }
+	for _, merge := range trace.GetMerges() {
+		p.makers[merge.GetPrefix()] = merge
+	}
+	// Opening one merge can rule out a file that an earlier step has chosen, so repeat until a pass opens none.
+	for {
+		var plan Plan
+		before := len(p.opened)
+		p.descent = map[*tampv1.PastMerge]bool{}
+		if p.visit(path, &plan, map[*tampv1.PastMerge]bool{}); len(p.opened) == before {
+			return plan
+		}
+	}
+}
+
+// makerOf returns the merge that wrote a file, or nil. A token's prefix ends with the first dash of the file's name.
+func (p *planner) makerOf(path string) *tampv1.PastMerge {
+	name := strings.LastIndexByte(path, '/') + 1
+	return p.makers[path[:name+strings.IndexByte(path[name:], '-')+1]]
+}
+
+func (p *planner) visit(path string, plan *Plan, visited map[*tampv1.PastMerge]bool) {
+	maker, present := p.makerOf(path), p.has(path)
+	switch {
+	case present && !p.sharesRowsWithOpened(maker):
+		plan.Inputs = append(plan.Inputs, path)
+		return
+	case maker == nil:
+		plan.Lost = append(plan.Lost, path)
+		return
+	case present:
+		plan.SetAside = append(plan.SetAside, path)
+	}
+	if !visited[maker] {
+		visited[maker], p.opened[maker] = true, true
+		for _, input := range maker.GetInputs() {
+			p.visit(input, plan, visited)
+		}
+	}
+}
+
+// sharesRowsWithOpened reports whether a merge is opened, or descends from one that is.
+func (p *planner) sharesRowsWithOpened(merge *tampv1.PastMerge) bool {
+	if merge == nil || p.opened[merge] {
+		return merge != nil
+	}
+	if _, known := p.descent[merge]; !known {
+		p.descent[merge] = false
+		for _, input := range merge.GetInputs() {
+			if p.sharesRowsWithOpened(p.makerOf(input)) {
+				p.descent[merge] = true
+			}
+		}
+	}
+	return p.descent[merge]
+}

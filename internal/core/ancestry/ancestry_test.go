@@ -1,0 +1,37 @@
+package ancestry
+
+import (
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+func TestAPlanReadsEachRowOnce(t *testing.T) {
+	// Merge 3 wrote x and y. Merge 5 took y onward, and merge 6 joined that with x.
+	trace := &tampv1.FileTrace{Merges: []*tampv1.PastMerge{
+		{Prefix: "t/6-", Inputs: []string{"t/5-w", "t/3-x"}},
+		{Prefix: "t/5-", Inputs: []string{"t/3-y", "t/4-c"}},
+		{Prefix: "t/3-", Inputs: []string{"t/1-a", "t/2-b"}},
+	}}
+	paths := func(text string) (all []string) {
+		for name := range strings.FieldsSeq(text) {
+			all = append(all, "t/"+name)
+		}
+		return all
+	}
+	for _, c := range []struct{ missing, inputs, lost, setAside string }{
+		{"", "5-w 3-x", "", ""},
+		{"1-a", "5-w 3-x", "", ""},
+		{"5-w", "3-y 4-c 3-x", "", ""},
+		{"3-x", "1-a 2-b 4-c", "", "5-w 3-y"},
+		{"5-w 3-x 3-y 2-b", "1-a 4-c", "2-b", ""},
+	} {
+		got := Of("t/6-z", trace, func(path string) bool { return !slices.Contains(paths(c.missing), path) })
+		if want := (Plan{paths(c.inputs), paths(c.lost), paths(c.setAside)}); !reflect.DeepEqual(got, want) {
+			t.Errorf("without %q, the plan is %q, want %q", c.missing, got, want)
+		}
+	}
+}

@@ -1,0 +1,217 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// From level 5, a new file can take the place of a live file that the store has lost. It comes from a rebuild, which merges
+// the lost file's ancestors again, or from a producer that replays the lost ingest.
+//
+// The new file takes the lost one's position, so it hides no later write, and open deletions still cover it.
+// The ancestors themselves are never listed again. Say that a merge of a and b wrote x and y, that x is lost, and that y has
+// since been merged onward. Listing a and b would show the rows of y twice.
+
+// A status names at most this many unreadable tables of each shard.
+const namedUnreadable = 100
+
+// cellsAround returns the cells in which the live files of a listed cell may be stored.
+func (t *tableState) cellsAround(cell Cell) *tampv1.Cells {
+	cell = cell.Detached()
+	return t.Widened(&tampv1.Cells{Partition: &cell.Partition, MinWindow: &cell.Window, MaxWindow: &cell.Window})
+}
+
+// isRebuild is false below level 5, where members of the earlier release ignore the field.
+func (c *Catalog) isRebuild(req *wire.Result) bool {
+	return req.Rare.GetRebuild() != tampv1.Rebuild_REBUILD_UNSPECIFIED && c.Level() >= wire.Level5
+}
+
+// differenceFrom says why a file is not shown to have the rows of a lost one, or returns "".
+func differenceFrom(lost, f *File) string {
+	both := lost.Flags & f.Flags
+	switch {
+	case both&(runstore.HasDigest|runstore.HasColumnDigest) == 0:
+		return "there is no digest to compare"
+	case f.Rows != lost.Rows:
+		return "the row count differs"
+	case f.MinKey != lost.MinKey || f.MaxKey != lost.MaxKey:
+		return "the key range differs"
+	case both&runstore.HasDigest != 0 && f.Digest != lost.Digest, both&runstore.HasColumnDigest != 0 && f.ColumnDigest != lost.ColumnDigest:
+		return "the digest differs"
+	}
+	return ""
+}
+
+// A lostFile is a live file, with the run that has it. It is valid until that run changes.
+type lostFile struct {
+	path  string
+	run   Run
+	files []File
+	index int
+}
+
+func (l lostFile) file() *File { return &l.files[l.index] }
+
+func (t *Table) findLost(path string, cell Cell) (lost lostFile, found bool) {
+	lost = lostFile{path: path, run: t.liveRunWith(path, t.cellsAround(cell))}
+	if lost.run.Record == "" {
+		return lost, false
+	}
+	lost.files = lost.run.AppendFiles(nil)
+	lost.index = slices.IndexFunc(lost.files, func(f File) bool { return t.path(f.Origin, f.Name) == path })
+	return lost, true
+}
+
+// commitRebuild returns nil if the result's file has taken the place of the one that it names, and otherwise the answer.
+func (c *Catalog) commitRebuild(l *lease, req *wire.Result, from Origin) *wire.Outcome {
+	t, out, path := l.table, sumRuns(req.Runs), req.Rare.GetReplaces()
+	if out.runs != 1 || out.files != 1 || req.Producer != "" || req.Drops != (wire.Drops{}) {
+		return invalid("a rebuild is one run of one file, with no producer and no drops")
+	}
+	run := runstore.First(req.Runs)
+	lost, found := t.findLost(path, run.Cell)
+	if !found {
+		return c.refuseForGood(l, req, invalid("%q is no live file of %s", path, run.Describe()))
+	}
+	old, f := lost.file(), run.AppendFiles(nil)[0]
+	exact := req.Rare.GetRebuild() != tampv1.Rebuild_REBUILD_INEXACT
+	switch difference := differenceFrom(old, &f); {
+	case from.Counter <= old.Origin.Counter:
+		// The collector keeps ancestors until it has checked the files with later tokens.
+		return c.refuseForGood(l, req, invalid("the lease is older than %q, so begin another", path))
+	case exact && difference != "":
+		return c.refuseForGood(l, req, invalid("the file is not shown to have the rows of %q: %s", path, difference))
+	case f.MinKey < old.MinKey || f.MaxKey > old.MaxKey:
+		return c.refuseForGood(l, req, invalid("the file has keys outside the range of %q", path))
+	}
+	if fault := l.checkRefused(req); fault != nil {
+		return fault
+	}
+	if reason := t.noWrites(); reason != "" {
+		return c.endLate(l, reason)
+	}
+	c.standIn(t, lost, f, from, exact)
+	return nil
+}
+
+// standIn puts a file in the place of a lost one. One with other rows counts as a write to the cell.
+func (c *Catalog) standIn(t *Table, lost lostFile, f File, from Origin, sameRows bool) {
+	run, old := lost.run, lost.file()
+	c.cancelIn(t, func(s Span) bool { return s.Cell == run.Cell && s.Holds(run.Position) })
+	c.discard(t, c.leaving(string(runstore.AppendPartial(nil, run.Place, []File{*old}))), Successor{From: from, At: run.Place})
+	c.raiseVersion(t)
+	f.Maker, f.Flags = runstore.Maker{Origin: from}, f.Flags|old.Flags&runstore.HidesDeleted
+	if sameRows {
+		// What the catalog knows of the rows still holds. Only a deletion must look again, since it also judges a file's bytes.
+		f.Flags, f.Folded = f.Flags|old.Flags&(runstore.Purged|runstore.HasFolded), old.Folded
+	}
+	*old = f
+	c.observer.Freed(t, run.Span(), c.replaceRuns(t, run.Span(), t.appendLive(nil, run.Place, run.Facts(), lost.files)))
+	if !sameRows {
+		c.noteWritten(t, run.Cell)
+	}
+	c.noteNoLongerListed(t, lost.path)
+}
+
+// mayBeReplayOfLost reports whether a result has a producer, in a shard that lists files which were given up.
+func (c *Catalog) mayBeReplayOfLost(req *wire.Result) bool {
+	return req.Producer != "" && len(c.GivenUpFiles().GetUnreadable()) > 0
+}
+
+// needsOfRebuild reads the cells in which a rebuild or a replay may find a lost file.
+func (c *Catalog) needsOfRebuild(t *Table, req *wire.Result) {
+	if !c.isRebuild(req) && (!c.mayBeReplayOfLost(req) || c.unreadableIndex(t) < 0 || req.Sequence > t.Sequence(req.Producer)) {
+		return
+	}
+	for run := range runstore.Each(req.Runs) {
+		var spans []Span
+		for live := range t.liveRunsIn(t.cellsAround(run.Cell)) {
+			spans = append(spans, live.Span())
+		}
+		for _, s := range spans {
+			t.runs.Touch(s)
+		}
+	}
+}
+
+// replayLost is for a result whose sequence is used. It puts the result's files in the places of given-up files with the
+// same rows, and reports whether there were any. The result's other files are not listed, so it must be known that
+// the table has their rows already: the result must be just like the commit that it replays.
+func (c *Catalog) replayLost(l *lease, req *wire.Result, from Origin) bool {
+	t := l.table
+	if !c.mayBeReplayOfLost(req) || c.unreadableIndex(t) < 0 || req.Rare.GetColumns() != nil || t.noWrites() != "" || l.checkRefused(req) != nil {
+		return false
+	}
+	type match struct {
+		path string
+		cell Cell
+		file File
+	}
+	var matches []match
+	taken, files := map[string]bool{}, 0
+	for run := range runstore.Each(req.Runs) {
+		for _, f := range run.AppendFiles(nil) {
+			files++
+			if path := c.givenUpLike(t, run.Cell, &f, from, taken); path != "" {
+				matches, taken[path] = append(matches, match{path, run.Cell, f}), true
+			}
+		}
+	}
+	difference, alike := t.producer(req.Producer).compare(req.Sequence, c.summaryOf(t, req))
+	if len(matches) == 0 || difference != "" || !alike && len(matches) < files {
+		return false
+	}
+	for _, m := range matches {
+		lost, _ := t.findLost(m.path, m.cell)
+		c.standIn(t, lost, m.file, from, true)
+	}
+	return true
+}
+
+// givenUpLike returns the path of a live file that was given up, is not taken, and has the rows of a token's file. It may be "".
+func (c *Catalog) givenUpLike(t *Table, cell Cell, like *File, from Origin, taken map[string]bool) string {
+	for run := range t.liveRunsIn(t.cellsAround(cell)) {
+		for f := range run.EachFile() {
+			if f.Origin.Counter >= from.Counter || differenceFrom(f, like) != "" {
+				continue
+			}
+			if path := t.path(f.Origin, f.Name); !taken[path] && IsGivenUp(c.GivenUpFiles(), path) {
+				return path
+			}
+		}
+	}
+	return ""
+}
+
+func (c *Catalog) unreadableIndex(t *Table) int {
+	return slices.IndexFunc(c.GivenUpFiles().GetUnreadable(), func(u *wire.Unreadable) bool { return u.Table == uint64(t.table) })
+}
+
+// noteNoLongerListed follows the replacement or the removal of a live file, so that status need not wait for the next look at the store.
+func (c *Catalog) noteNoLongerListed(t *Table, path string) {
+	i := c.unreadableIndex(t)
+	if i < 0 || !IsGivenUp(c.GivenUpFiles(), path) {
+		return
+	}
+	g := clone(c.GivenUpFiles())
+	if g.Unreadable[i].Files--; g.Unreadable[i].Files == 0 {
+		g.Unreadable = slices.Delete(g.Unreadable, i, i+1)
+	}
+	g.Revision++ // A look that began before this must not undo it.
+	givenUpFiles.set(c, g)
+}
+
+func (c *Catalog) describeUnreadable(s *tampv1.ShardStatus) {
+	s.UnreadableTables = nil
+	for _, u := range c.GivenUpFiles().GetUnreadable() {
+		if t := c.peek(TableID(u.Table)); t != nil && !t.dropped {
+			s.UnreadableTables = append(s.UnreadableTables, &tampv1.UnreadableTable{Name: t.spec.GetName(), MissingFiles: u.Files})
+		}
+		if len(s.UnreadableTables) == namedUnreadable {
+			return
+		}
+	}
+}

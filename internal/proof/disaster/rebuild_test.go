@@ -1,0 +1,73 @@
+package disaster
+
+import (
+	"strings"
+	"testing"
+)
+
+// A copy of the bucket has a merge's commit and its inputs, but not yet its output.
+func TestASalvageRebuildsAnOutputThatALaggingCopyLacks(t *testing.T) {
+	r := start(t, oneNode)
+	r.write(r.createTable("t"), 1, 4)
+	r.tamp("pause", "t", "--deleting")
+	r.merge("t")
+	r.tamp("pause", "t")
+	output := r.liveFiles("t")
+	r.write("t", 5, 5)
+	r.awaitShipped()
+	r.takeDisks()
+	r.store.remove(output...)
+	r.boot(nil)
+	r.wantFailure("tamp salvage", r.restore("latest", r.store)...)
+	r.tamp(r.restore("latest", r.store, "--allow-missing")...)
+
+	r.awaitUnreadable(true)
+	r.wantFailure("tamp table rebuild", "verify")
+	r.wantFailure("tamp table rebuild t", "table", "remove-file", "t", output[0], "--yes")
+	if report := r.tamp("salvage"); !strings.Contains(report, "Rebuilt "+output[0]) {
+		t.Errorf("the salvage says: %s", report)
+	}
+	r.wantRows("t", 5)
+	r.awaitUnreadable(false)
+
+	// The inputs go only now, and leave every row.
+	r.tamp("resume", "--all", "--deleting")
+	r.await("the inputs to be deleted", func() bool {
+		table, err := r.client().GetTable(r.ctx, "t")
+		return err == nil && table.GarbageFiles == 0
+	})
+	r.wantRows("t", 5)
+}
+
+func TestAReplayTakesThePlaceOfALostIngestAndHidesNoLaterWrite(t *testing.T) {
+	r := start(t, oneNode)
+	r.createTable("t")
+	r.tamp("pause", "t")
+	r.write("t", 1, 5) // Batch 5 overwrites a key of batch 2.
+	lost := r.liveFiles("t")[1]
+	r.awaitShipped()
+	r.takeDisks()
+	r.store.remove(lost)
+	r.boot(nil)
+	r.tamp(r.restore("latest", r.store, "--allow-missing")...)
+
+	report, err := r.run("", "salvage")
+	if err == nil || !strings.Contains(report, `sequence 2 of producer "p"`) || strings.Count(report, "sequence 2") != strings.Count(report, "of producer") {
+		t.Fatalf("the salvage gave %v, and says: %s", err, report)
+	}
+	r.write("t", 1, 5)
+	r.write("t", 1, 5)
+	r.wantRows("t", 5)
+	if files := r.liveFiles("t"); len(files) != 5 {
+		t.Errorf("after two replays the table has the files %q, want 5", files)
+	}
+	r.awaitUnreadable(false)
+}
+
+func (o operator) awaitUnreadable(want bool) {
+	o.t.Helper()
+	o.await("status to say whether the table can be read", func() bool {
+		out, messages, _ := o.runWithMessages("", "status")
+		return out != "" && strings.Contains(out+messages, `Table "t" cannot be read`) == want
+	})
+}

@@ -1,0 +1,342 @@
+package tableops
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/format"
+	"github.com/quarrystone/tamp/format/parquet"
+	"github.com/quarrystone/tamp/format/sstable"
+	"github.com/quarrystone/tamp/internal/builtin"
+	"github.com/quarrystone/tamp/internal/core/ancestry"
+	"github.com/quarrystone/tamp/internal/words"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
+	"github.com/quarrystone/tamp/worker"
+)
+
+// RebuildOptions say which files Rebuild mends.
+type RebuildOptions struct {
+	Table string
+	// Contents also finds files that have the right size and other rows, by reading the whole table.
+	Contents bool
+	// DryRun only looks for the ancestors. It merges nothing, so it cannot tell whether the result would match.
+	DryRun bool
+	// AcceptDataLoss lets the merge of the surviving ancestors take a file's place although its rows differ.
+	// In a newest-wins table, a key whose last write is lost then shows an older value.
+	AcceptDataLoss bool
+	// UndoDeletions lets AcceptDataLoss go on in a table from which rows have been deleted, although they may come back.
+	UndoDeletions bool
+}
+
+// A RebuiltFile says what became of one missing or damaged file.
+type RebuiltFile struct {
+	// Old is the file as the catalog had it. New has taken its place, or is nil.
+	Old, New *tampv1.File
+	// Exact is set if New has just the rows of Old.
+	Exact bool
+	// Obstacle says why the file could not be rebuilt exactly. It is "" if it was, or in a dry run if nothing is seen to prevent it.
+	Obstacle string
+	// Survivors are the paths of the ancestors that are in the store, and Lost those of the ancestors whose rows are nowhere.
+	Survivors, Lost []string
+	// Ingests are the commits of producers that match a file which has no ancestors. A replay of one takes the file's place.
+	Ingests []*tampv1.PastIngest
+}
+
+// Rebuild mends a table's missing and damaged files, by merging again the files that they were merged from.
+// A new file takes the old one's place only if it has the same row count, key range and digest. Otherwise nothing changes,
+// and the ancestors stay in the store. A file that cannot be rebuilt is no error, so look at the report. Repeating it is safe.
+func (c Cluster) Rebuild(ctx context.Context, o RebuildOptions) (report []RebuiltFile, _ error) {
+	var bad []string
+	if _, err := c.Verify(ctx, VerifyOptions{Tables: []string{o.Table}, Contents: o.Contents, Found: func(f Finding) {
+		if f.Kind == Missing || f.Kind == Damaged {
+			bad = append(bad, f.Path)
+		}
+	}}); err != nil {
+		return nil, err
+	}
+	conn, err := c.connect(ctx)
+	if err != nil {
+		return nil, err
+	}
+	store, err := conn.openStore()
+	if err != nil {
+		return nil, err
+	}
+	defer store.Close()
+	slices.Sort(bad)
+	var jobs []*rebuild
+	var table *tampv1.Table
+	err = eachLiveRunOf(ctx, conn, o.Table, func(t *tampv1.Table) { table = t }, func(run *tampv1.Run) error {
+		for _, f := range run.Files {
+			if _, isBad := slices.BinarySearch(bad, f.Path); isBad {
+				cell := &tampv1.Run{Partition: run.Partition, Window: run.Window, WindowSeconds: run.WindowSeconds}
+				jobs = append(jobs, &rebuild{RebuildOptions: o, RebuiltFile: RebuiltFile{Old: proto.CloneOf(f)}, conn: conn, store: store, table: table, cell: cell})
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, job := range jobs {
+		if err := job.run(ctx); err != nil {
+			return report, fmt.Errorf("cannot rebuild %q: %w", job.Old.Path, err)
+		}
+		report = append(report, job.RebuiltFile)
+	}
+	return report, nil
+}
+
+// A rebuild is the job for one file.
+type rebuild struct {
+	RebuildOptions
+	RebuiltFile
+	conn  *connection
+	store *s3store.Store
+	table *tampv1.Table
+	cell  *tampv1.Run
+}
+
+func (r *rebuild) run(ctx context.Context) error {
+	asking, cancel := r.conn.Bound(ctx)
+	defer cancel()
+	trace, err := r.conn.TraceFile(asking, r.Table, r.Old.Path)
+	if err != nil {
+		return err
+	}
+	if r.Ingests = trace.Ingests; len(trace.Merges) == 0 {
+		r.Obstacle = "Tamp has no file that it was merged from"
+		return nil
+	}
+	plan, found, err := r.plan(ctx, trace)
+	if err != nil {
+		return err
+	}
+	r.Survivors, r.Lost = slices.Concat(plan.Inputs, plan.SetAside), plan.Lost
+	f, notBuiltIn := builtin.Of(r.table.Spec)
+	switch {
+	case notBuiltIn != nil:
+		r.Obstacle = "its format is not built in, so Tamp cannot merge its ancestors"
+		return nil
+	case len(plan.Inputs) == 0 && len(plan.SetAside) == 0:
+		r.Obstacle = "all the files that it was merged from are lost too"
+		return nil
+	case r.DryRun:
+		r.Obstacle = r.lostAncestors()
+		return nil
+	}
+	// The lost ancestors may have no row that the file kept, so it is worth a try even without them.
+	err = r.mergeAndCommit(ctx, f, r.runsOf(plan.Inputs, found), r.refusalOfInexact(trace, plan))
+	if bad, ok := errors.AsType[*worker.BadInputError](err); ok {
+		r.Obstacle = fmt.Sprintf("its ancestor %q cannot be merged: %v", bad.Path, bad.Err)
+		return nil
+	}
+	return err
+}
+
+func (r *rebuild) lostAncestors() string {
+	if len(r.Lost) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("the store also lacks %s that it was merged from", words.Plural(len(r.Lost), "file"))
+}
+
+// plan looks in the store for the ancestors that it needs, a generation at a time. It takes one that it has not yet
+// looked for to be there, so it plans again until none of those is left. In the map, nil stands for a file that is not there.
+func (r *rebuild) plan(ctx context.Context, trace *tampv1.FileTrace) (ancestry.Plan, map[string]*tampv1.File, error) {
+	found := map[string]*tampv1.File{}
+	for {
+		var unknown []string
+		plan := ancestry.Of(r.Old.Path, trace, func(path string) bool {
+			file, known := found[path]
+			if !known {
+				unknown = append(unknown, path)
+			}
+			return !known || file != nil
+		})
+		if slices.Sort(unknown); len(unknown) == 0 {
+			return plan, found, nil
+		}
+		unknown = slices.Compact(unknown)
+		files := make([]*tampv1.File, len(unknown))
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(parallelInspections)
+		for i, path := range unknown {
+			group.Go(func() (err error) {
+				files[i], err = r.describe(ctx, path)
+				return err
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return plan, nil, err
+		}
+		for i, path := range unknown {
+			found[path] = files[i]
+		}
+	}
+}
+
+// describe reads an ancestor's row count and key range from the file, since the catalog keeps only its name.
+// It returns nil if the file is missing or damaged.
+func (r *rebuild) describe(ctx context.Context, path string) (*tampv1.File, error) {
+	size, err := r.store.Stat(ctx, path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err != nil || !canInspect(r.table.Spec) {
+		return &tampv1.File{Path: path}, err
+	}
+	// A format's library may report a failed read as damage, so the store's own errors are noted here.
+	watched := &watchedReader{}
+	if watched.object, err = newInspector(r.store, r.table.Spec).open(ctx, path, size); err != nil {
+		return nil, err
+	}
+	var file *tampv1.File
+	if r.table.Spec.Format == parquet.Name {
+		file, err = parquet.InspectStored(r.table.Spec, watched, size)
+	} else {
+		file, err = sstable.Inspect(watched, size)
+	}
+	if err != nil {
+		return nil, errors.Join(ctx.Err(), watched.outage())
+	}
+	file.Path, file.Bytes = path, uint64(size)
+	return file, nil
+}
+
+// runsOf leaves out the ancestors that have no key in the lost file's range. Each of the others is a run of its own.
+func (r *rebuild) runsOf(paths []string, found map[string]*tampv1.File) (runs []*tampv1.Run) {
+	for _, path := range paths {
+		if f := found[path]; r.keys().Overlaps(f.MinKey, f.MaxKey) {
+			runs = append(runs, &tampv1.Run{Partition: r.cell.Partition, Window: r.cell.Window, Position: uint64(len(runs) + 1), Files: []*tampv1.File{f}})
+		}
+	}
+	return runs
+}
+
+func (r *rebuild) keys() format.KeyRange {
+	return format.KeyRange{Min: r.Old.MinKey, Max: append([]byte{}, r.Old.MaxKey...)}
+}
+
+// refusalOfInexact says why a result with other rows must not be committed even with consent, or returns "".
+func (r *rebuild) refusalOfInexact(trace *tampv1.FileTrace, plan ancestry.Plan) string {
+	switch {
+	case trace.Truncated:
+		return "it has more ancestors than Tamp can trace"
+	case len(plan.SetAside) > 0 && len(plan.Lost) > 0:
+		return fmt.Sprintf("%q may have rows that the result lacks", plan.SetAside[0])
+	case r.table.LastDeletion > 0 && !r.UndoDeletions:
+		return "rows that have been deleted from the table may come back, which needs --undo-deletions"
+	}
+	return ""
+}
+
+func (r *rebuild) mergeAndCommit(ctx context.Context, f format.Format, inputs []*tampv1.Run, refusalOfInexact string) error {
+	ingest, err := r.conn.beginCopy(ctx, r.Table)
+	if err != nil {
+		return err
+	}
+	defer ingest.Close()
+	// Nothing records whether the merges dropped their tombstones. Keeping them never brings a deleted row back, so that comes first.
+	file, err := r.merge(ctx, ingest, f, inputs, false)
+	if err == nil && !hasSameRows(r.Old, file) && file.GetTombstones() > 0 && r.Old.GetTombstones() == 0 {
+		var purged *tampv1.File
+		if purged, err = r.merge(ctx, ingest, f, inputs, true); hasSameRows(r.Old, purged) {
+			file = purged
+		}
+	}
+	if err != nil {
+		return err
+	}
+	how := tampv1.Rebuild_REBUILD_EXACT
+	if !hasSameRows(r.Old, file) {
+		how, r.Obstacle = tampv1.Rebuild_REBUILD_INEXACT, r.describeMismatch(file)
+		if r.AcceptDataLoss && refusalOfInexact != "" {
+			r.Obstacle += ". The result was not taken, because " + refusalOfInexact
+		}
+		if file == nil || !r.AcceptDataLoss || refusalOfInexact != "" {
+			return nil
+		}
+	}
+	committing, cancel := r.conn.Bound(ctx)
+	defer cancel()
+	run := &tampv1.Run{Partition: r.cell.Partition, Window: r.cell.Window, Files: []*tampv1.File{file}}
+	if _, err := ingest.CommitRebuild(committing, r.Old.Path, run, how); err != nil {
+		return err
+	}
+	r.New, r.Exact = file, how == tampv1.Rebuild_REBUILD_EXACT
+	return nil
+}
+
+func (r *rebuild) describeMismatch(file *tampv1.File) string {
+	mismatch := fmt.Sprintf("its surviving ancestors give %s, which do not match its %s and their digest", words.Plural(file.GetRows(), "row"), words.Plural(r.Old.Rows, "row"))
+	if lost := r.lostAncestors(); lost != "" {
+		return lost + ", and " + mismatch
+	}
+	return mismatch + ". A deletion, a downsampling or a change of columns has that effect"
+}
+
+// merge returns the rows of the inputs that lie in the lost file's range, as one file, or nil if there are none.
+// The rows on either side go to other outputs, which are never committed.
+func (r *rebuild) merge(ctx context.Context, ingest *client.Ingest, f format.Format, inputs []*tampv1.Run, dropTombstones bool) (*tampv1.File, error) {
+	if len(inputs) == 0 {
+		return nil, nil
+	}
+	lease := proto.CloneOf(ingest.Lease.Lease)
+	lease.Table.Policy.TargetFileBytes = math.MaxInt64 / 2
+	if dropTombstones {
+		lease.Prefix += "purged-"
+	}
+	lease.Job = &tampv1.Job{
+		Inputs: inputs, MayDropTombstones: dropTombstones, WindowSeconds: r.cell.WindowSeconds,
+		CutKeys: [][]byte{r.Old.MinKey, append(slices.Clone(r.Old.MaxKey), 0)},
+	}
+	result, err := format.Merger(f).Merge(ctx, worker.NewTask(lease, r.store, ingest))
+	files := slices.DeleteFunc(result.Files, func(out *tampv1.File) bool { return !r.keys().Overlaps(out.MinKey, out.MaxKey) })
+	if err != nil || len(files) == 0 {
+		return nil, err
+	}
+	if len(files) > 1 {
+		return nil, fmt.Errorf("the merge of its ancestors gave %d files, and only one can take its place", len(files))
+	}
+	return files[0], nil
+}
+
+// hasSameRows only chooses what to commit. The catalog makes the same comparison, and that decides.
+func hasSameRows(old, file *tampv1.File) bool {
+	return file != nil && (old.Digest != nil && file.Digest != nil || old.ColumnDigest != nil && file.ColumnDigest != nil) &&
+		format.CheckFile(old, file) == nil && bytes.Equal(old.MinKey, file.MinKey) && bytes.Equal(old.MaxKey, file.MaxKey)
+}
+
+// A watchedReader remembers that the store did not serve.
+type watchedReader struct {
+	object io.ReaderAt
+	down   atomic.Pointer[worker.StoreDownError]
+}
+
+func (w *watchedReader) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := w.object.ReadAt(p, offset)
+	if down, ok := errors.AsType[*worker.StoreDownError](err); ok {
+		w.down.Store(down)
+	}
+	return n, err
+}
+
+func (w *watchedReader) outage() error {
+	if down := w.down.Load(); down != nil {
+		return down
+	}
+	return nil
+}

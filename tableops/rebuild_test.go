@@ -1,0 +1,205 @@
+package tableops_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrystone/tamp/format"
+	"github.com/quarrystone/tamp/format/sstable"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/tableops"
+	"github.com/quarrystone/tamp/worker"
+)
+
+// newMergedTable makes a table that merges only in mergeAll, and deletes nothing.
+func newMergedTable(t *testing.T, rule tampv1.MergeRule, targetBytes uint64) string {
+	table, c := newName(), startCluster().Client
+	must(c.CreateTable(t.Context(), &tampv1.TableSpec{Name: table, Format: sstable.Name, MergeRule: rule, Policy: &tampv1.Policy{TargetFileBytes: targetBytes}}))
+	must(c.AlterTable(t.Context(), &tampv1.AlterTableRequest{Table: table, MergingPaused: new(true), DeletingPaused: new(true)}))
+	return table
+}
+
+// write commits one file. A row is "key=value", or "key" for a tombstone.
+func write(t *testing.T, table string, rows ...string) *tampv1.File {
+	ingest := must(startCluster().Client.BeginIngest(t.Context(), table))
+	defer ingest.Close()
+	lease := proto.CloneOf(ingest.Lease.Lease)
+	lease.Table.Policy.TargetFileBytes = 1 << 20
+	writer := must(format.NewRunWriter(t.Context(), worker.NewTask(lease, store(), ingest), sstable.Format))
+	defer writer.Close()
+	var parsed []format.Row
+	for _, row := range rows {
+		key, value, hasValue := strings.Cut(row, "=")
+		parsed = append(parsed, format.Row{Key: []byte(key), Value: []byte(value), Deleted: !hasValue})
+	}
+	files := must(writer.WriteRun(parsed))
+	must(ingest.Commit(t.Context(), &tampv1.Run{Files: files}))
+	return files[0]
+}
+
+func liveFiles(t *testing.T, table string) (files []*tampv1.File) {
+	for _, run := range must(startCluster().Client.List(t.Context(), &tampv1.ListFilesRequest{Table: table})).Runs {
+		files = append(files, run.Files...)
+	}
+	return files
+}
+
+// mergeAll returns the files of the one run that is left.
+func mergeAll(t *testing.T, table string) []*tampv1.File {
+	c := startCluster().Client
+	must(c.AlterTable(t.Context(), &tampv1.AlterTableRequest{Table: table, MergingPaused: new(false), Merge: &tampv1.Cells{}}))
+	for now := must(c.GetTable(t.Context(), table)); now.Runs > 1 || now.Jobs > 0 || now.OpenDeletions > 0; now = must(c.GetTable(t.Context(), table)) {
+		time.Sleep(20 * time.Millisecond)
+	}
+	must(c.AlterTable(t.Context(), &tampv1.AlterTableRequest{Table: table, MergingPaused: new(true)}))
+	return liveFiles(t, table)
+}
+
+func requireRows(t *testing.T, table string, want ...string) {
+	t.Helper()
+	listing := must(startCluster().Client.List(t.Context(), &tampv1.ListFilesRequest{Table: table}))
+	var got []string
+	check(format.Scan(t.Context(), store(), sstable.Format, listing.Table.Spec, listing.Runs, func(_ *tampv1.Run, row *format.Row) error {
+		got = append(got, fmt.Sprintf("%s=%s", row.Key, row.Value))
+		return nil
+	}))
+	if !slices.Equal(got, want) {
+		t.Fatalf("the table has %q, want %q", got, want)
+	}
+}
+
+func requireRebuilt(t *testing.T, table string, files int) {
+	t.Helper()
+	report := must(startCluster().Rebuild(t.Context(), tableops.RebuildOptions{Table: table}))
+	if len(report) != files || slices.ContainsFunc(report, func(f tableops.RebuiltFile) bool { return !f.Exact || f.New.Path == f.Old.Path }) {
+		t.Fatalf("the rebuild reports %+v, want %d files rebuilt under new names", report, files)
+	}
+}
+
+func TestALostOutputIsRebuiltThroughGenerationsAndHidesNoLaterWrite(t *testing.T) {
+	table := newMergedTable(t, tampv1.MergeRule_MERGE_RULE_NEWEST_WINS, 0)
+	write(t, table, "a=1", "b=1", "c=1")
+	write(t, table, "a=2", "b")
+	first := mergeAll(t, table)[0]
+	write(t, table, "c=3", "d=3")
+	write(t, table, "d", "e=4")
+	second := mergeAll(t, table)[0]
+	write(t, table, "a=later")
+	lose(first)
+	lose(second)
+
+	_, err := startCluster().RemoveFile(t.Context(), tableops.RemoveOptions{Table: table, Path: second.Path})
+	if wantError(t, err, "tamp table rebuild"); strings.Contains(err.Error(), "force") {
+		t.Errorf("the refusal suggests forcing: %v", err)
+	}
+	if dry := must(startCluster().Rebuild(t.Context(), tableops.RebuildOptions{Table: table, DryRun: true})); len(dry[0].Survivors) != 4 || dry[0].New != nil {
+		t.Fatalf("the dry run reports %+v", dry)
+	}
+	requireRebuilt(t, table, 1)
+	requireRows(t, table, "a=later", "c=3", "e=4")
+	requireRebuilt(t, table, 0)
+
+	// The new file has ancestors too.
+	lose(liveFiles(t, table)[0])
+	requireRebuilt(t, table, 1)
+	mergeAll(t, table)
+	requireRows(t, table, "a=later", "c=3", "e=4")
+}
+
+func TestOneOfSeveralOutputsIsRebuiltWithoutItsSiblingsRows(t *testing.T) {
+	table := newMergedTable(t, tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, 1)
+	write(t, table, "a=1", "b=1", "c=1")
+	write(t, table, "a=2", "b=2", "c=2")
+	first := mergeAll(t, table)
+	write(t, table, "a=3", "b=3", "c=3")
+	second := mergeAll(t, table)
+	if len(first) != 3 || len(second) != 3 {
+		t.Fatalf("the merges wrote %d and %d files, want one for each key", len(first), len(second))
+	}
+	lose(first[1])
+	lose(second[1])
+	lose(second[2])
+	requireRebuilt(t, table, 2)
+	requireRows(t, table, "a=1", "a=2", "a=3", "b=1", "b=2", "b=3", "c=1", "c=2", "c=3")
+}
+
+func TestAnOutputIsRebuiltFromInputsOfWhichABackupKeepsSome(t *testing.T) {
+	table := newMergedTable(t, tampv1.MergeRule_MERGE_RULE_NEWEST_WINS, 0)
+	write(t, table, "a=1", "b=1")
+	must(startCluster().Client.CreateBackup(t.Context()))
+	write(t, table, "a=2")
+	lose(mergeAll(t, table)[0])
+	requireRebuilt(t, table, 1)
+	requireRows(t, table, "a=2", "b=1")
+}
+
+func TestALostParquetOutputIsRebuilt(t *testing.T) {
+	table := newParquetTable()
+	must(startCluster().Client.AlterTable(t.Context(), &tampv1.AlterTableRequest{Table: table, MergingPaused: new(true), DeletingPaused: new(true)}))
+	for _, k := range []int64{2, 1, 2, 3} {
+		upload(t, table, localFile(t, reading[int64]{k, "acme", k}))
+	}
+	lose(mergeAll(t, table)[0])
+	requireRebuilt(t, table, 1)
+	if report := must(startCluster().Verify(t.Context(), tableops.VerifyOptions{Tables: []string{table}, Contents: true})); !report.Sound() || report.Read != 1 {
+		t.Fatalf("verify reports %+v", report)
+	}
+}
+
+func TestAResultThatLacksRowsIsTakenOnlyWithConsent(t *testing.T) {
+	table := newMergedTable(t, tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, 0)
+	kept, gone := write(t, table, "a=1", "c=1"), write(t, table, "b=2")
+	output := mergeAll(t, table)[0]
+	lose(output)
+	lose(gone)
+	got := must(startCluster().Rebuild(t.Context(), tableops.RebuildOptions{Table: table}))[0]
+	if got.New != nil || !slices.Equal(got.Lost, []string{gone.Path}) || !slices.Equal(got.Survivors, []string{kept.Path}) || liveFiles(t, table)[0].Path != output.Path {
+		t.Fatalf("the rebuild reports %+v", got)
+	}
+	if got = must(startCluster().Rebuild(t.Context(), tableops.RebuildOptions{Table: table, AcceptDataLoss: true}))[0]; got.New == nil || got.Exact {
+		t.Fatalf("with consent, the rebuild reports %+v", got)
+	}
+	requireRows(t, table, "a=1", "c=1")
+}
+
+func TestARebuildBringsNoDeletedRowBackUnasked(t *testing.T) {
+	table := newMergedTable(t, tampv1.MergeRule_MERGE_RULE_NEWEST_WINS, 0)
+	write(t, table, "a=1", "b=secret", "c=1")
+	must(startCluster().Client.DeleteRows(t.Context(), &tampv1.DeleteRowsRequest{Table: table, Keys: []*tampv1.KeyRange{{MinKey: []byte("b"), MaxKey: []byte("b")}}}))
+	lose(mergeAll(t, table)[0])
+	o := tableops.RebuildOptions{Table: table, AcceptDataLoss: true}
+	if got := must(startCluster().Rebuild(t.Context(), o))[0]; got.New != nil || !strings.Contains(got.Obstacle, "--undo-deletions") {
+		t.Fatalf("the rebuild reports %+v", got)
+	}
+	o.UndoDeletions = true
+	must(startCluster().Rebuild(t.Context(), o))
+	requireRows(t, table, "a=1", "b=secret", "c=1")
+}
+
+func TestTheCatalogTakesNoRebuildThatDiffersFromItsRecord(t *testing.T) {
+	table := newMergedTable(t, tampv1.MergeRule_MERGE_RULE_NEWEST_WINS, 0)
+	old := write(t, table, "b=1", "d=1")
+	for want, change := range map[string]func(*tampv1.File){
+		"row count differs": func(f *tampv1.File) { f.Rows++ },
+		"key range differs": func(f *tampv1.File) { f.MaxKey = []byte("c") },
+		"digest differs":    func(f *tampv1.File) { *f.Digest++ },
+		"no digest":         func(f *tampv1.File) { f.Digest = nil },
+		"outside the range": func(f *tampv1.File) { f.MaxKey = []byte("e") },
+	} {
+		ingest := must(startCluster().Client.BeginIngestWith(t.Context(), table))
+		file, how := proto.CloneOf(old), tampv1.Rebuild_REBUILD_EXACT
+		file.Path = ingest.Path("0.sst")
+		if change(file); want == "outside the range" {
+			how = tampv1.Rebuild_REBUILD_INEXACT
+		}
+		_, err := ingest.CommitRebuild(t.Context(), old.Path, &tampv1.Run{Files: []*tampv1.File{file}}, how)
+		wantError(t, err, want)
+		ingest.Close()
+	}
+	requireRows(t, table, "b=1", "d=1")
+}
