@@ -28,7 +28,7 @@ Each older one's entry named a missing object, whose name gave the remedy, so on
 Its unit tests passed, and pyiceberg's `!=` was right on a table of 10,001 files. But two wider runs with real engines timed out. By the files that they left, both hung at that flag, with nothing rewritten. Files must not be barred with no remedy.
 
 **The hang.** That attempt's code was not kept, so it was built again. The flag submits each faulty run as a job of its own, as publishing does. The catalog took such a job only while a table was *being* published, and otherwise refused it as a conflict.
-The command takes a conflict to mean that some merge already has the run, so it waited for ever, with nothing rewritten. With the catalog's old rule put back, the new flag hangs in just that way.
+The command takes a conflict to mean that some merge already has the run, so it waited for ever, with nothing rewritten. This was traced by reading. It fits what those runs left, but the hang was not run again.
 
 **The fix.** From level 5, any published table takes single runs as jobs, and below that the flag is refused. In a table with the safe defaults, a load by any engine but Java's reads every footer, copies the newest faulty files up to 1 GiB, and bars the rest.
 A table from before level 5 is shown as before, so that an upgrade stops no reader.
