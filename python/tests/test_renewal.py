@@ -144,6 +144,7 @@ def test_encrypted_uploads_use_keys_that_are_renewed_in_a_file(monkeypatch: pyte
 
     def put(gateway: Gateway) -> None:
         key = gateway.headers["Authorization"].partition("Credential=")[2].partition("/")[0]
+        gateway.server.objects[gateway.path] = b""
         gateway.send_response(200 if f"={key}\n" in keys.read_text() else 403)
         gateway.send_header("Content-Length", "0")
         gateway.end_headers()
@@ -153,7 +154,6 @@ def test_encrypted_uploads_use_keys_that_are_renewed_in_a_file(monkeypatch: pyte
     for name in "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY":
         monkeypatch.delenv(name, raising=False)
     with serving() as served:
-        served.objects["/b/new"] = b""
         endpoint = f"http://127.0.0.1:{served.server_port}"
         store = _store.Store({"endpoint": endpoint, "bucket": "b", "region": "", "encryption": "AES256"})
         for key in "first", "second":
