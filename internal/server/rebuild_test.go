@@ -61,7 +61,10 @@ func startWithMarkers(t *testing.T, store *tampv1.Store, markers string) *onlyMe
 	m.start()
 	servertest.Init(t, []*servertest.Node{m.Node}, 1, 1, &tampv1.Settings{Store: store, ShipEveryMs: 200})
 	m.client = connectTo(t, client.Config{}, m.Node)
-	_, err := m.client.CreateTable(t.Context(), &tampv1.TableSpec{Name: "t", Format: "f"})
+	// These tests restart the member, and change its tables, while the store is down.
+	_, err := m.client.ConfigureWith(t.Context(), &tampv1.Settings{StoreLeaseMs: new(uint64(0))}, client.MoveOptions{AcceptDataLoss: true})
+	check(t, err)
+	_, err = m.client.CreateTable(t.Context(), &tampv1.TableSpec{Name: "t", Format: "f"})
 	check(t, err)
 	m.awaitShipping()
 	return m
@@ -255,7 +258,7 @@ func TestARestoredShardIsRebuiltWithoutKnowingItsChain(t *testing.T) {
 	m.config.Node.DataDir = t.TempDir()
 	m.start()
 	m.client = connectTo(t, client.Config{}, m.Node)
-	_, err := m.client.Init(t.Context(), client.InitOptions{Settings: &tampv1.Settings{Store: store, StoreLeaseMs: new(uint64(0))}, Restore: "latest", Takeover: &tampv1.TakeoverRequest{AcceptDataLoss: true}})
+	_, err := m.client.Init(t.Context(), client.InitOptions{Settings: &tampv1.Settings{Store: store}, Restore: "latest", Takeover: &tampv1.TakeoverRequest{AcceptDataLoss: true}})
 	check(t, err)
 	m.untilSnapshot(m.create)
 	m.awaitShipping()

@@ -49,17 +49,24 @@ type renewer struct {
 	seen *sighting
 	// After any bad sign it relies on no sighting, until it has had a good look at its own folder.
 	doubts bool
-	// It has had such a look. It tries for one at once, so that a cold start waits for no other shard.
-	looked bool
+	// It has had such a look in this store. It tries for one at once, so that a cold start or a move waits for no other shard.
+	lookedIn string
+	// A read has succeeded since the process started.
+	caughtUp bool
 	// If its last look renewed nothing: when that ended, how long to rest, and the last link that was settled before it.
 	failedAt     outbox.Instant
 	rest         time.Duration
 	failedBeside string
 	// Nobody could list the store for that look. Until somebody can, the node's replicas take turns to try.
 	unanswered bool
+	tenure     uint64
 }
 
 func (r *renewer) step(ctx context.Context) (time.Duration, error) {
+	// A replica that has just started may be far behind, and so name a store that its shard has since left.
+	if r.caughtUp = r.caughtUp || r.shard.Read(ctx, func(*catalog.Catalog) {}) == nil; !r.caughtUp {
+		return poll / 2, nil
+	}
 	v, err := r.view(ctx)
 	length := v.LeaseLength(v.settings)
 	switch {
@@ -69,6 +76,9 @@ func (r *renewer) step(ctx context.Context) (time.Duration, error) {
 		return poll, nil
 	case length == 0 || !v.MayRead():
 		return leaseRest, nil
+	}
+	if v.GetTenure() != r.tenure { // The store may be another.
+		r.tenure, r.unanswered, r.rest = v.GetTenure(), false, 0
 	}
 	at := r.folder(v)
 	left, err := r.useSighting(ctx, v, at, length)
@@ -82,7 +92,7 @@ func (r *renewer) step(ctx context.Context) (time.Duration, error) {
 	}
 	switch untilDue := left - length + dueAfter; {
 	case err != nil:
-	case (r.doubts || !r.looked) && !r.unanswered:
+	case (r.doubts || r.lookedIn != v.store.GetEndpoint()) && !r.unanswered:
 		if began := lookout.Clock(); began.Since(r.failedAt) >= min(r.rest, again) || r.failedBeside != v.GetSettledName() {
 			_, err := r.look(ctx, v, at, length, at.RangeFrom(chain.Name(v.GetSettledName())))
 			r.conclude(ctx, v, began, err)
@@ -105,14 +115,14 @@ func (r *renewer) useSighting(ctx context.Context, v view, at chain.Folder, leng
 		isStrange := func(link chain.Name) bool { return !v.Owns(string(link)) }
 		r.doubts, r.unanswered = r.doubts || !s.own || slices.ContainsFunc(at.NoticesIn(s.notices), isStrange), false
 	}
-	err = r.withLease(ctx, func(lease *outbox.StoreLease) {
+	err = r.withLease(ctx, func(c *catalog.Catalog, lease *outbox.StoreLease) {
 		switch {
 		case isNew && s.failure != nil:
 			lease.Trouble = s.failure.Error()
 		case isNew && !r.doubts:
-			lease.Renew(s.began)
+			lease.Renew(s.endpoint, s.began)
 		}
-		left = lease.Left(length)
+		left = lease.Left(c, length)
 	})
 	return left, err
 }
@@ -121,10 +131,10 @@ func (s *sighting) isOf(v view, at chain.Folder) bool {
 	return s != nil && s.endpoint == v.store.GetEndpoint() && s.chain == at.ID
 }
 
-func (r *renewer) withLease(ctx context.Context, f func(*outbox.StoreLease)) error {
-	return r.shard.Outbox(ctx, func(_ *catalog.Catalog, o *outbox.Outbox) {
+func (r *renewer) withLease(ctx context.Context, f func(*catalog.Catalog, *outbox.StoreLease)) error {
+	return r.shard.Outbox(ctx, func(c *catalog.Catalog, o *outbox.Outbox) {
 		o.Lease.Clock = r.cfg.Lookout.Clock
-		f(&o.Lease)
+		f(c, &o.Lease)
 	})
 }
 
@@ -160,19 +170,19 @@ func (r *renewer) conclude(ctx context.Context, v view, began outbox.Instant, fi
 		r.doubted.Store(true) // If this replica leads, its shipper then tells the whole cluster.
 	}
 	r.unanswered = errors.Is(finding, errUnanswered)
-	r.doubts, r.looked = finding != nil && (r.doubts || !r.unanswered), r.looked || finding == nil
+	r.doubts = finding != nil && (r.doubts || !r.unanswered)
 	switch r.failedAt, r.failedBeside = r.cfg.Lookout.Clock(), v.GetSettledName(); {
 	case finding == nil:
-		r.rest = 0
+		r.rest, r.lookedIn = 0, v.store.GetEndpoint()
 	case wrong || errors.Is(finding, errNotArrived):
 		r.rest = time.Second
-	default: // The shard may merely be without a leader, as after a cold start.
-		r.rest = min(r.rest+poll, time.Second)
+	default:
+		r.rest = poll
 	}
-	_ = r.withLease(ctx, func(lease *outbox.StoreLease) { // A replica that has gone needs no lease.
+	_ = r.withLease(ctx, func(_ *catalog.Catalog, lease *outbox.StoreLease) { // A replica that has gone needs no lease.
 		switch {
 		case finding == nil:
-			lease.Renew(began)
+			lease.Renew(v.store.GetEndpoint(), began)
 		case wrong:
 			lease.End(finding.Error())
 		default:
@@ -231,6 +241,8 @@ func (r *renewer) judge(ctx context.Context, before view, last chain.Name, reach
 	switch {
 	case err != nil:
 		return err
+	case v.GetTenure() != before.GetTenure(): // The shard may have sealed this store, or left it.
+		return errNewTenure
 	case last == "" || v.Owns(string(last)):
 		return judgeOwnLink(before, last)
 	case !reachesStore:

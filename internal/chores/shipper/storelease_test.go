@@ -415,3 +415,22 @@ func TestTheLeaseCostsAnIdleClusterTwoListingsInTenSeconds(t *testing.T) {
 		}
 	})
 }
+
+// The member misses a move. The old store has no seal, so its looks there still pass.
+func TestALookInAStoreThatWasLeftGivesNoLeaseInTheNext(t *testing.T) {
+	old, next := onebox.NewStore(), onebox.NewStore()
+	inCluster(t, onebox.Options{Members: 3, Stores: map[string]*onebox.Store{onebox.Endpoint: old, secondStore: next}}, func(c onebox.Table) {
+		time.Sleep(aWhile)
+		behind := c.Leader(0)%3 + 1
+		old.Before(noWrites)
+		time.Sleep(time.Second)
+		c.Crash(behind) // Its chores go on.
+		next.Mount(old.Copy())
+		moveWithNoSeal(c)
+		next.Before(down)
+		time.Sleep(aWhile)
+		c.Resume(behind)
+		time.Sleep(2 * time.Second)
+		wantNoService(c, time.Minute)
+	})
+}

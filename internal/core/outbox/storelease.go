@@ -1,6 +1,11 @@
 package outbox
 
-import "time"
+import (
+	"time"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
 
 // An Instant is a reading of both of a machine's clocks. Each counts from an origin of its own.
 type Instant struct{ Monotonic, Wall time.Duration }
@@ -21,12 +26,14 @@ type StoreLease struct {
 
 	held  bool
 	began Instant
+	// The store in which the look was made.
+	endpoint string
 }
 
-// Renew follows a good look, which began at some instant.
-func (l *StoreLease) Renew(began Instant) {
-	if !l.held || began.Monotonic >= l.began.Monotonic {
-		l.held, l.began = true, began
+// Renew follows a good look in a store, which began at some instant.
+func (l *StoreLease) Renew(endpoint string, began Instant) {
+	if !l.held || l.endpoint != endpoint || began.Monotonic >= l.began.Monotonic {
+		l.held, l.endpoint, l.began = true, endpoint, began
 	}
 	l.Trouble = ""
 }
@@ -34,9 +41,10 @@ func (l *StoreLease) Renew(began Instant) {
 // End follows a look that found a wrong, empty or rival store.
 func (l *StoreLease) End(why string) { l.held, l.Trouble = false, why }
 
-// Left returns how long a lease of some length still lasts, or 0.
-func (l *StoreLease) Left(length time.Duration) time.Duration {
-	if !l.held {
+// Left returns how long a lease of some length still lasts in a catalog's store, or 0. A look in the store before a move counts
+// only until the shard has arrived in the next. A replica that was behind may have made it long after the move.
+func (l *StoreLease) Left(c *catalog.Catalog, length time.Duration) time.Duration {
+	if !l.held || l.endpoint != c.ChainStore().GetEndpoint() && c.Chain().GetStage() != tampv1.ChainPhase_CHAIN_PHASE_ARRIVING {
 		return 0
 	}
 	return max(0, length-l.Clock().Since(l.began))

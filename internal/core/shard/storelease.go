@@ -15,7 +15,7 @@ const storeLeasePatience = time.Second
 // LacksStoreLease reports whether this replica must serve no table just now. It reads the clocks.
 func (s *Shard) LacksStoreLease() bool {
 	length, chain := s.catalog.StoreLeaseLength(), s.catalog.Chain()
-	return length != 0 && (chain.AwaitsPredecessor() || chain.SuspectsStore() || s.outbox.Lease.Left(length) == 0)
+	return length != 0 && (chain.AwaitsPredecessor() || chain.SuspectsStore() || s.outbox.Lease.Left(s.catalog, length) == 0)
 }
 
 // whyNoStoreLease is for a replica that lacks it. It tells clients and operators why they wait.
@@ -50,6 +50,6 @@ func (s *Shard) describeStoreLease(status *tampv1.ChainStatus) {
 		status.NoStoreLease, status.AwaitsPredecessor = s.whyNoStoreLease(), chain.AwaitsPredecessor() && !chain.SuspectsStore()
 		status.AwaitsLook = s.leader != nil
 	} else if length != 0 {
-		status.StoreLeaseLeftMs = uint64(s.outbox.Lease.Left(length).Milliseconds())
+		status.StoreLeaseLeftMs = uint64(s.outbox.Lease.Left(s.catalog, length).Milliseconds())
 	}
 }

@@ -17,7 +17,7 @@ func TestOneWarningSaysWhatKeepsTheHistoryFromTheStore(t *testing.T) {
 		"(n2) has continued the history of shard 1 since 1970-01-01T00:01:00Z": {
 			{Phase: chainstate.Halted, LostShards: []uint32{1}, Late: true}, {Phase: chainstate.Lost, Rival: &tampv1.Rival{Writer: "n2", SinceUnixMs: 60_000}},
 		},
-		"Reads and writes wait in shards 0, 1. The store lease has ended: no route.": {
+		"Reads and writes wait in shards 0 and 1. The store lease has ended: no route.": {
 			{NoStoreLease: "the store lease has ended: no route"}, {NoStoreLease: "the store lease has ended: no answer"}, {StoreLeaseLeftMs: 1},
 		},
 		"notes.txt": {{Faults: []string{"notes.txt: it is no part of the chain"}}},

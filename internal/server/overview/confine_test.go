@@ -35,7 +35,8 @@ func TestEveryTextOfAStatusIsWithheldOrKnownToNameNoTable(t *testing.T) {
 	// These are about members, the store or the caller. A diagnosis is of a table that the caller may name.
 	shown := strings.Fields(`.genesis .settings .caller .build .unfit .warnings .resources .balancer .placement .addresses .zone
 		.shards[0].recovery .moving[0].recovery .shards[0].chain.settled_link .moving[0].chain.settled_link .shards[0].chain.rival .moving[0].chain.rival
-		.shards[0].chain.forked_in .moving[0].chain.forked_in
+		.shards[0].chain.forked_in .moving[0].chain.forked_in .shards[0].chain.no_store_lease .moving[0].chain.no_store_lease
+		.shards[0].chain.left_store_after .moving[0].chain.left_store_after .shards[0].chain.forked_after .moving[0].chain.forked_after
 		.shards[0].cloned_from .moving[0].cloned_from .shards[0].unmended .moving[0].unmended .detail.diagnosis`)
 	node := &tampv1.NodeStatus{}
 	fill(node.ProtoReflect(), "theirs")
