@@ -91,6 +91,7 @@ class Check:
 def main() -> None:
     with tamp.Client() as client, ThreadPoolExecutor() as pool:
         client.create_table("samples", SCHEMA, sort_by=["series", "time"], policy={"fan_in": 2})
+        client.set_window_length("samples", HOUR)
         check = Check(client)
         tasks = [pool.submit(task) for task in (check.write, check.roll, check.read)]
         for task in tasks:

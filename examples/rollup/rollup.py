@@ -1,4 +1,7 @@
-"""Rolls a day's hourly windows into one, with a row for every five minutes. Run it again to take in late samples."""
+"""Rolls a day's hourly windows into one, with a row for every five minutes. Run it again to take in late samples.
+
+It reads a range of windows, so the table must say how long they are, as by client.set_window_length("samples", HOUR).
+"""
 
 import argparse
 import datetime as dt
@@ -25,7 +28,7 @@ def roll_up(client: tamp.Client, day: int) -> int:
             rows = db.sql(DOWNSAMPLE).to_arrow_table().cast(SCHEMA)
             try:
                 # Retention drops a window once its own hour is old enough, so the day goes to its last.
-                client.replace(read, rows, window=day + DAY_SECONDS - 3600)
+                client.replace(read, rows, window=day + DAY_SECONDS - 3600, remove_rows=True)
                 return conflicts
             except tamp.ConflictError:
                 conflicts += 1

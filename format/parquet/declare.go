@@ -68,14 +68,9 @@ func WithStoredColumns(ctx context.Context, store worker.Store, table *tampv1.Ta
 // Declare gives a table the columns of a spec that [Describe] returned. It fails, and changes nothing, if another writer
 // has meanwhile declared columns with which they cannot be merged.
 func Declare(ctx context.Context, c *client.Client, table *tampv1.TableSpec) error {
-	_, err := declare(ctx, c, &tampv1.DeclareSchemaRequest{Table: table.GetName(), Columns: table, AsStored: true})
-	return err
-}
-
-func declare(ctx context.Context, c *client.Client, request *tampv1.DeclareSchemaRequest) (*tampv1.TableSchema, error) {
-	answer, err := c.DeclareSchema(ctx, request)
+	answer, err := c.DeclareSchema(ctx, &tampv1.DeclareSchemaRequest{Table: table.GetName(), Columns: table, AsStored: true})
 	if err == nil && answer.GetMisfit() != "" {
-		err = refusal(&tampv1.TableSpec{Name: request.GetTable()}, errors.New(answer.GetMisfit()))
+		err = refusal(table, errors.New(answer.GetMisfit()))
 	}
-	return answer, err
+	return err
 }

@@ -16,8 +16,9 @@ import (
 	"github.com/quarrystone/tamp/worker"
 )
 
-// Upload checks a sorted file, declares any columns and wider types that it needs, and stores its rows in the table's
-// schema under the ingest's lease. The caller commits the file that it returns. The name must be new within the lease.
+// Upload checks a sorted file, and stores its rows in the table's schema under the ingest's lease. The caller commits the file
+// that it returns, and the table then also gets any columns and wider types that the file needs: see [client.Ingest.Declare].
+// The name must be new within the lease.
 // A table whose cells are tied to its columns takes [UploadRuns] instead.
 func Upload(ctx context.Context, c *client.Client, store worker.Store, ingest *client.Ingest, name string, file io.ReaderAt, size int64) (*tampv1.File, error) {
 	if codec, err := newCodec(ingest.Table); err == nil && codec.table.IsTied() {
@@ -75,14 +76,11 @@ func writerOf(ctx context.Context, c *client.Client, store worker.Store, ingest 
 	if err := w.Admit(ctx, file, size); err != nil || !w.MustDeclare() {
 		return w, err
 	}
-	if err := w.Check(ctx, file, size); err != nil {
-		return nil, err
-	}
-	return w, w.Declare(ctx, c, ingest.GetTableId())
+	return w, w.DeclareAtCommit(ctx, ingest)
 }
 
-// A Writer is [UploadRuns] in steps, for several files of which a refusal must leave no column behind. Admit each file. Then, if
-// MustDeclare, Check each and Declare. Then Upload each. Several files may be checked at once, or uploaded at once.
+// A Writer is [UploadRuns] in steps, for several files that are all to be written in one schema. Admit each file. Then, if
+// MustDeclare, call DeclareAtCommit. Then Upload each. Several files may be checked at once, or uploaded at once.
 type Writer struct {
 	Place Place
 	// Sorts takes rows in any order, as a table with tied cells always does.
@@ -143,18 +141,32 @@ func (w *Writer) Check(ctx context.Context, file io.ReaderAt, size int64) error 
 	return w.refusal(err)
 }
 
-// Declare changes the schema of the table that has this id. If that was dropped, it leaves a new one of the same name
-// alone, and the commit is late.
+// DeclareAtCommit has the ingest's commit give the table the columns of the admitted files, as [client.Ingest.Declare] says.
+func (w *Writer) DeclareAtCommit(ctx context.Context, ingest *client.Ingest) error {
+	return w.adopt(ingest.Declare(ctx, &tampv1.DeclareSchemaRequest{Columns: w.wanted()}))
+}
+
+// Declare is DeclareAtCommit, but changes the schema of the table that has this id at once. The columns then stay even if
+// the commit is refused. If that table was dropped, it leaves a new one of the same name alone, and the commit is late.
 func (w *Writer) Declare(ctx context.Context, c *client.Client, id uint64) error {
-	wanted := w.table.Only(func(f *columns.Field) bool { return w.needed[f.Name] })
-	answer, err := declare(ctx, c, &tampv1.DeclareSchemaRequest{Table: w.task.Table.GetName(), Id: id, Columns: specWith(&tampv1.TableSpec{}, wanted)})
-	if client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_CONFLICT) {
-		return nil
+	return w.adopt(c.DeclareSchema(ctx, &tampv1.DeclareSchemaRequest{Table: w.task.Table.GetName(), Id: id, Columns: w.wanted()}))
+}
+
+func (w *Writer) wanted() *tampv1.TableSpec {
+	return specWith(&tampv1.TableSpec{}, w.table.Only(func(f *columns.Field) bool { return w.needed[f.Name] }))
+}
+
+// adopt takes the answer to a declaration. Another writer may have come first, with other types or ids.
+func (w *Writer) adopt(answer *tampv1.TableSchema, err error) error {
+	switch {
+	case client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_CONFLICT):
+		return nil // The table was dropped, so the commit is late.
+	case err != nil:
+		return err
+	case answer.GetMisfit() != "":
+		return w.refusal(errors.New(answer.GetMisfit()))
 	}
-	if err == nil {
-		// Another writer may have come first, with other types or ids.
-		w.table, err = columns.Load(answer)
-	}
+	w.table, err = columns.Load(answer)
 	return err
 }
 

@@ -64,16 +64,6 @@ func (c *tableDeleteRowsCmd) request(ctx context.Context, out *console, conn *co
 	if request.Keys, err = c.keys(table.Spec); err != nil {
 		return nil, usageError{err}
 	}
-	if cells := request.Cells; cells.MinWindow != nil {
-		// A listing of next to no keys says whether the range starts inside a window.
-		listing, err := conn.List(ctx, &tampv1.ListFilesRequest{
-			Table: c.Table, Partition: cells.Partition, MinWindow: cells.MinWindow, MaxWindow: cells.MaxWindow, MaxKey: []byte{0}, FiltersRows: true,
-		})
-		if err != nil {
-			return nil, fmt.Errorf("nothing was deleted: %w", err)
-		}
-		out.tellDoubt(listing.Doubt)
-	}
 	request.Id, request.LastDeletion, request.DryRun = table.Id, table.LastDeletion, !c.Yes
 	deletion, err := conn.DeleteRows(ctx, request)
 	if c.Yes || err != nil {

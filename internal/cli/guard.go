@@ -54,6 +54,8 @@ type inputFacts struct {
 	piped               bool
 	keys                keySum
 	partitions, windows naming
+	// rows counts those that a scan printed, in any format.
+	rows uint64
 }
 
 // A naming says whether any row names a part of its cell, by itself or by a flag, and whether any does not.
@@ -87,9 +89,25 @@ func (g guard) check(input inputFacts) error {
 }
 
 // replacement vouches for the input's keys if they are those that were printed, each in the same cell.
-func (g guard) replacement(input inputFacts) *tampv1.Replacement {
+func (g guard) replacement(input inputFacts, removeRows bool) *tampv1.Replacement {
+	g.read.RemoveRows = removeRows
 	g.read.KeysStay = input.keys.rows > 0 && input.keys.places() == g.places
 	return g.read
+}
+
+// checkConsent words for the command line what the cluster would answer to a replacement that removes rows without consent.
+func checkConsent(read *tampv1.Replacement, runs []*tampv1.Run) error {
+	var rows uint64
+	for _, run := range runs {
+		for _, file := range run.GetFiles() {
+			rows += file.GetRows() - file.GetTombstones()
+		}
+	}
+	if read.GetRemoveRows() || rows >= read.GetRowsRead() {
+		return nil
+	}
+	return fmt.Errorf("nothing was changed: this would remove %s, and cannot be undone: the scan read %d, and the input has %d. To go ahead, add --yes",
+		words.Plural(read.GetRowsRead()-rows, "row"), read.GetRowsRead(), rows)
 }
 
 // strayFrom returns a partition or window that was read, if rows that name none may be meant for it, and otherwise zero.
@@ -132,7 +150,9 @@ func removeGuard(path string) error {
 }
 
 func writeGuard(path string, snapshot *client.Snapshot, cells *tampv1.Cells, printed *inputFacts) error {
-	text, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(client.CellsRead(snapshot.Table, cells, snapshot.Runs))
+	read := client.CellsRead(snapshot.Table, cells, snapshot.Runs)
+	read.RowsRead = new(printed.rows)
+	text, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(read)
 	if err != nil {
 		return err
 	}

@@ -27,6 +27,7 @@ type putCmd struct {
 	Producer    string  `placeholder:"NAME" and:"producer" commandLineOnly:"" help:"With --sequence, makes a repeat of this put add nothing."`
 	Sequence    uint64  `placeholder:"N" nonzero:"" and:"producer" commandLineOnly:"" help:"1 for the producer's first put to the table, then 2, and so on."`
 	Replace     string  `placeholder:"GUARD" commandLineOnly:"" help:"Put these rows in place of the cells that \"tamp scan --guard\" read, unless those were written to since."`
+	Yes         bool    `short:"y" commandLineOnly:"" help:"With --replace: go ahead, although there are fewer rows than the scan read."`
 	connectFlags
 	jsonFlag
 }
@@ -42,7 +43,7 @@ To rewrite some cells in one version, and fail if anything is written to them me
 
 	tamp scan events --window 3600 --json --guard read.json | ./correct | tamp put events --replace read.json
 
-That pipe must bring a row for each key that the scan printed. To add or drop rows, give put a file.
+That pipe must bring a row for each key that the scan printed. To add rows, give put a file. To drop rows, give it a file and --yes.
 
 A Parquet table takes Parquet files that are sorted by its columns, or in any order if its cells are tied to columns:
 
@@ -161,33 +162,48 @@ func (c *putCmd) ingest(ctx context.Context, conn *connection, table uint64, inp
 		if err != nil {
 			return fmt.Errorf("nothing was added: %w", err)
 		}
-		read = guard.replacement(input)
+		read = guard.replacement(input, c.Yes)
 	}
 	// A lease that was late can never commit, so another cannot double the rows.
-	for try := 1; ; try++ {
-		err := c.tryIngest(ctx, conn, table, read, upload, result)
-		if try == ingestTries || !client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_LATE) {
+	for try, races := 1, 0; ; try++ {
+		declared, err := c.tryIngest(ctx, conn, table, read, upload, result)
+		if declared && races < columnRaces {
+			races++
+		}
+		if try-races == ingestTries || !client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_LATE) {
 			return err
 		}
 	}
 }
 
+// A put that adds columns is also late whenever another writer has added others first, so it has this many more tries.
+const columnRaces = 100
+
 // A command gives up once so many leases in a row were late.
 const ingestTries = 3
 
-func (c *putCmd) tryIngest(ctx context.Context, conn *connection, table uint64, read *tampv1.Replacement, upload uploader, result *putResult) error {
+// tryIngest also reports whether the commit had new columns.
+func (c *putCmd) tryIngest(ctx context.Context, conn *connection, table uint64, read *tampv1.Replacement, upload uploader, result *putResult) (bool, error) {
 	store, ingest, err := conn.beginIngest(ctx, c.Table)
 	if err != nil {
-		return fmt.Errorf("nothing was added: %w", err)
+		return false, fmt.Errorf("nothing was added: %w", err)
 	}
 	defer store.Close()
 	defer ingest.Close()
+	err = c.uploadAndCommit(ctx, conn, store, ingest, table, read, upload, result)
+	return ingest.Declares(), err
+}
+
+func (c *putCmd) uploadAndCommit(ctx context.Context, conn *connection, store worker.Store, ingest *client.Ingest, table uint64, read *tampv1.Replacement, upload uploader, result *putResult) error {
 	if ingest.TableId != table {
 		return fmt.Errorf("nothing was added: table %q was dropped meanwhile", c.Table)
 	}
 	runs, err := upload(store, ingest)
 	if err != nil {
 		return fmt.Errorf("nothing was added: %w", err)
+	}
+	if err := checkConsent(read, runs); err != nil {
+		return err
 	}
 	commitCtx, cancel := conn.Bound(ctx)
 	defer cancel()

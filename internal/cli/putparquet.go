@@ -22,8 +22,8 @@ import (
 // Each conversion holds pages in memory, and its output in the temporary folder.
 const conversionsAtOnce = 4
 
-// uploadParquet converts each file to the table's schema, and stores it as a run for each cell. It checks them all before it
-// declares their columns, so that a put that is refused fixes no column's type.
+// uploadParquet converts each file to the table's schema, and stores it as a run for each cell. The table gets any new columns
+// with the commit, so a put that is refused fixes no column's type.
 func (c *putCmd) uploadParquet(ctx context.Context, conn *connection, store worker.Store, ingest *client.Ingest) ([]*tampv1.Run, error) {
 	if len(c.Files) == 0 || slices.Contains(c.Files, "-") || c.Key != "" || c.Delete || c.HeadingLine != 0 {
 		return nil, usagef("table %q takes only Parquet files, by name, and without --key, --delete or --heading-line", c.Table)
@@ -41,11 +41,10 @@ func (c *putCmd) uploadParquet(ctx context.Context, conn *connection, store work
 		return nil, c.unlessReplay(ctx, conn, err)
 	}
 	if w.MustDeclare() {
-		if err := c.eachParquet(conversionsAtOnce, func(_ int, file io.ReaderAt, size int64) error { return w.Check(ctx, file, size) }); err != nil {
-			return nil, err
-		}
-		if err := c.declare(ctx, conn, w, ingest.GetTableId()); err != nil {
-			return nil, err
+		askCtx, cancel := conn.Bound(ctx)
+		defer cancel()
+		if err := w.DeclareAtCommit(askCtx, ingest); err != nil {
+			return nil, c.unlessReplay(ctx, conn, err)
 		}
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -109,64 +108,4 @@ func withFile(path string, visit func(file io.ReaderAt, size int64) error) error
 		return err
 	}
 	return visit(file, info.Size())
-}
-
-func (c *putCmd) declare(ctx context.Context, conn *connection, w *parquet.Writer, table uint64) error {
-	ctx, cancel := conn.Bound(ctx)
-	defer cancel()
-	if commits, err := c.willCommit(ctx, conn); !commits {
-		return err
-	}
-	return w.Declare(ctx, conn.Client, table)
-}
-
-// willCommit foresees the verdicts that add no rows. A replay goes on to its commit, which compares it with the original.
-// A gap in the sequence, a cell that has changed since its guard and a window that has expired are errors.
-func (c *putCmd) willCommit(ctx context.Context, conn *connection) (bool, error) {
-	if c.Producer != "" {
-		last, err := conn.Sequence(ctx, c.Table, c.Producer)
-		if err != nil || c.Sequence <= last {
-			return false, err
-		}
-		// This cannot be left to the commit, since the missing sequence may arrive first.
-		if c.Sequence > last+1 {
-			return false, fmt.Errorf("producer %q is at sequence %d, so %d is next, not %d", c.Producer, last, last+1, c.Sequence)
-		}
-	}
-	if err := c.checkUnchanged(ctx, conn); err != nil {
-		return false, err
-	}
-	table, err := conn.GetTable(ctx, c.Table)
-	kept, _ := table.GetJoining().HomeOf("", table.GetRetention().GetCutoff())
-	if window := *cmp.Or(c.Window, new(int64)); err == nil && table.Retention != nil && tiesOf(table.Spec).WindowBy == "" && window < kept {
-		return false, fmt.Errorf("window %d has expired: the table keeps windows from %d on", window, kept)
-	}
-	return err == nil, err
-}
-
-// checkUnchanged foresees the conflicts of a replacement.
-func (c *putCmd) checkUnchanged(ctx context.Context, conn *connection) error {
-	if c.Replace == "" {
-		return nil
-	}
-	g, err := readGuard(c.Replace)
-	if err != nil {
-		return err
-	}
-	conflict := func(reason string) error {
-		return &client.VerdictError{Kind: tampv1.VerdictKind_VERDICT_KIND_CONFLICT, Reason: reason + ": read the cells again"}
-	}
-	cells := cmp.Or(g.read.Cells, &tampv1.Cells{})
-	request := &tampv1.ListFilesRequest{Table: c.Table, Partition: cells.Partition, MinWindow: cells.MinWindow, MaxWindow: cells.MaxWindow, FiltersRows: true}
-	return conn.ListParts(ctx, request, func(part *tampv1.Listing) error {
-		if t := part.Table; t != nil && (t.Id != g.read.TableId || t.Incarnation != g.read.Incarnation) {
-			return conflict("the guard is of another table, or from before a restore")
-		}
-		for _, run := range part.Runs {
-			if g.read.Version != nil && run.Written > g.read.GetVersion() {
-				return conflict(fmt.Sprintf("window %d of partition %q was written to at version %d, after it was read", run.Window, run.Partition, run.Written))
-			}
-		}
-		return nil
-	})
 }

@@ -79,7 +79,9 @@ func (c *tableDropWindowsCmd) Run(ctx context.Context, out *console) error {
 		if err != nil {
 			return err
 		}
-		out.tellDoubt(e.doubt)
+		if e.doubt != "" {
+			return fmt.Errorf("nothing was dropped: %s", e.doubt)
+		}
 		if ok, err := c.confirm(out, e.String(), e.files); !ok {
 			return err
 		}

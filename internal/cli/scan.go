@@ -112,6 +112,7 @@ func (c *scanCmd) printRows(ctx context.Context, out *console, store worker.Stor
 		}
 		return c.count(&rows, printRow(cell, row))
 	})
+	c.printed.rows = rows
 	if err = c.scanError(out, snapshot, rows, err); rows == 0 {
 		return err
 	}

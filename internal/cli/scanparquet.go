@@ -27,6 +27,7 @@ func (c *scanCmd) scanParquet(ctx context.Context, out *console, store worker.St
 		}
 		return c.count(&rows, err)
 	})
+	c.printed.rows = rows
 	err = c.scanError(out, snapshot, rows, err)
 	return errors.Join(err, w.end(err != nil))
 }

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 type upgradeCmd struct {
-	Status upgradeStatusCmd `cmd:"" default:"withargs" help:"Show where each member stands. This is the default."`
-	Finish upgradeFinishCmd `cmd:"" help:"Put the new release's level in force. No member can go back afterwards."`
+	Status   upgradeStatusCmd   `cmd:"" default:"withargs" help:"Show where each member stands. This is the default."`
+	Finish   upgradeFinishCmd   `cmd:"" help:"Put the new release's level in force. No member can go back afterwards."`
+	Defaults upgradeDefaultsCmd `cmd:"" help:"Give an upgraded cluster and its tables the safe defaults that new ones have."`
 }
 
 type upgradeStatusCmd struct{ clusterFlag }
@@ -70,6 +72,9 @@ func (c *upgradeFinishCmd) Run(ctx context.Context, out *console) error {
 			return err
 		}
 		fmt.Fprintf(out.stdout, "The cluster is at level %d.\n", level)
+		if !conn.Node.GetSettings().GetSafeDefaults() && level >= wire.Level5 {
+			fmt.Fprintln(out.stdout, `Next, see what its safe defaults would change: run "tamp upgrade defaults --dry-run".`)
+		}
 		return nil
 	})
 }

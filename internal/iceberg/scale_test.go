@@ -122,12 +122,12 @@ func (b bench) merge(ctx context.Context, commits *atomic.Int64) {
 		if lease.GetJob() == nil {
 			continue
 		}
-		output := lease.Job.Inputs[0].Files[0]
+		output, inputsHash := lease.Job.Inputs[0].Files[0], lease.Job.InputsHash()
 		for _, run := range lease.Job.Inputs[1:] {
 			output.Rows, output.Bytes = output.Rows+run.Files[0].Rows, output.Bytes+run.Files[0].Bytes
 		}
 		output.Path = lease.Prefix + "0.parquet"
-		verdict, _ := b.writer.Commit(ctx, &tampv1.CommitRequest{Token: lease.Token, Runs: []*tampv1.Run{{Files: []*tampv1.File{output}}}})
+		verdict, _ := b.writer.Commit(ctx, &tampv1.CommitRequest{Token: lease.Token, Runs: []*tampv1.Run{{Files: []*tampv1.File{output}}}, InputsHash: inputsHash})
 		if verdict.GetKind() == tampv1.VerdictKind_VERDICT_KIND_COMMITTED {
 			commits.Add(1)
 		}

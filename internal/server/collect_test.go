@@ -63,7 +63,7 @@ func TestARealStoreEndsUpWithExactlyTheLiveFilesAfterAFailover(t *testing.T) {
 	check(err)
 	won, err := n.Poll(ctx, poll)
 	check(err)
-	_, err = n.Commit(ctx, &tampv1.CommitRequest{Token: won.Token, Runs: []*tampv1.Run{upload(won.Prefix+"out", 2)}})
+	_, err = n.Commit(ctx, &tampv1.CommitRequest{Token: won.Token, Runs: []*tampv1.Run{upload(won.Prefix+"out", 2)}, InputsHash: won.Job.InputsHash()})
 	check(err)
 
 	var leader uint64

@@ -476,7 +476,11 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 - [A version recurred with other contents after a recovery](a-version-recurred-after-a-recovery.md)
 - [The end of a warning was cut at its comma](a-warnings-end-was-cut-at-its-comma.md)
 - [A verdict was forgotten before its writer could hear it](a-withheld-verdict-was-forgotten.md)
-- [A worker that gives no hash can merge the wrong file (open)](a-worker-that-gives-no-hash.md)
+- [A worker that gave no hash could merge the wrong file](a-worker-that-gives-no-hash.md)
+- [A range that started inside a window left rows out](a-range-inside-a-window-left-rows-out.md)
+- [A half-written correction erased rows](a-half-written-correction-erased-rows.md)
+- [A refused deletion deleted its rows](a-refused-deletion-deleted-its-rows.md)
+- [A refused write left its columns](a-refused-write-left-its-columns.md)
 - [A write in flight escaped the check of publishing](a-write-in-flight-escaped-publishing.md)
 - [Two advised commands were refused](advised-commands-were-refused.md)
 - [An append-only file's oldest row won in a newest-wins table](an-append-only-files-oldest-row-won.md)

@@ -1,4 +1,4 @@
-# A worker that gives no hash can merge the wrong file (open)
+# A worker that gave no hash could merge the wrong file
 
 **Found by** a model that read the journal, and shown in a test of the catalog.
 
@@ -15,4 +15,10 @@ They include the first merge of every folder of Parquet files that is imported f
 
 **Why there is no other fix.** Such a result says nothing of what the worker read, so it is the same message whether or not the bit flipped. A check before sending leaves the wire and the worker's own memory.
 
-**Test.** `TestKnownBugAWorkerThatGivesNoHashCommitsAMergeOfOtherFiles`.
+**The fix** was to refuse after all, but only in a cluster with [the safe defaults](../safe-defaults.md). A new cluster has them, and an upgraded one gets them when its operator says so.
+The rule covers every result, and not only those whose inputs have no digest: a worker's author then meets it at the first job, and not at the first import.
+Go's `Slot` now fills the hash in, so programs on the Go client need only be rebuilt. The manual's curl worker computes it in a dozen lines of shell.
+
+**Cost.** One comparison for each result. A worker of your own must compute a CRC32C of each path.
+
+**Test.** `TestAResultMustNameItsInputsOnceTheClusterHasTheSafeDefaults`.

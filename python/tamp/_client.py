@@ -153,6 +153,18 @@ class Client:
         """Hides columns at once. Merges then discard their values, and their names cannot be used again."""
         self._schemas.drop(name("table", table), names("columns", columns))
 
+    def set_window_length(self, table: str, length: dt.timedelta) -> None:
+        """Says how long the table's windows are, at most. A range of windows needs that, unless they are tied to a column."""
+        whole = instance("length", length, dt.timedelta, "a timedelta").total_seconds()
+        if whole < 1 or whole % 1:
+            raise ValueError("the length must be a whole number of seconds, and at least one")
+        path = table_path(name("table", table))
+        seen = self._nodes.call("GET", path)["table"]
+        if seen.get("retention"):
+            raise Error(f'table {table!r} has a retention, which gives the length: change it with "tamp table retain"')
+        change = {"retention": {"window_seconds": int(whole)}}
+        self._nodes.call("PATCH", path, change | {"id": seen["id"], "revision": seen["revision"]})
+
     def join_windows(self, table: str, steps: Mapping[dt.timedelta, dt.timedelta]) -> None:
         """Has the cluster join old windows into longer ones, which cannot be undone.
 
@@ -239,14 +251,16 @@ class Client:
         sequence: int = 0,
         partition: "Partitions | None" = None,
         window: "Windows | None" = None,
+        remove_rows: bool = False,
     ) -> Appended:
         """Is append for rows that take the place of every cell that a snapshot was asked for, in one version.
 
         If anything was written to those cells since, it changes nothing, and raises ConflictError.
-        With no rows it erases them. partition and window may be left out where all of the cells have the same.
+        It refuses fewer rows than the snapshot has, unless remove_rows is set. Then no rows at all erase the cells.
+        partition and window may be left out where all of the cells have the same.
         """
         check_in_order(rows, partition=partition, window=window)
-        replacement, rows = Replacement(read), as_table(rows)
+        replacement, rows = Replacement(read, remove_rows), as_table(rows)
         if partition is None and not read._options.partition_by:
             partition = replacement.partition(bool(rows.num_rows))
         if window is None and not read._options.window_by:
@@ -272,8 +286,12 @@ class Client:
         return appended
 
     def _write(self, lease: Grant, append: Append) -> list[Message]:
-        if not append.rows.num_rows:
-            return []
+        runs = self._write_rows(lease, append) if append.rows.num_rows else []
+        if append._replaces:
+            append._replaces.check_count(runs)
+        return runs
+
+    def _write_rows(self, lease: Grant, append: Append) -> list[Message]:
         try:
             spec = lease.granted["table"]
             if not Options.of_table(spec).columns:

@@ -3,7 +3,6 @@
 import datetime as dt
 import secrets
 import time
-import warnings
 from dataclasses import dataclass, field
 
 from ._arguments import instance, seconds
@@ -63,9 +62,6 @@ class Deletion:
 def delete_rows(nodes: Nodes, selection: Selection, where: Predicate, dry_run: bool) -> Deletion:
     instance("where", where, Predicate, 'a predicate, such as tamp.column("user") == "u3"')
     table = nodes.call("GET", table_path(selection.table))["table"]
-    # A listing of no keys says whether the range starts inside a window.
-    if selection.min_window is not None and (doubt := selection.parts(nodes, max_key="AA==")[0].get("doubt")):
-        warnings.warn(doubt, stacklevel=3)
     request = {
         "cells": selection.cells(),
         "where": where._message_for(table["spec"], Schemas(nodes)),

@@ -24,6 +24,8 @@ from ._sources import check_in_order
 # A table takes no rows from a writer that lacks what it needs.
 _CAPABILITIES = ["parquet+cells", "parquet+engines"]
 _MAX_LEASES = 3
+# A commit that adds columns is also late whenever another writer has added others first, so it has this many more tries.
+_MAX_RACES = 100
 # A larger flush takes several rounds, so that no request nears the node's limit on size.
 _APPENDS_PER_ROUND = 1000
 _RELEASE_TIMEOUT = 2.0
@@ -83,6 +85,8 @@ class _Part:
     append: Append
     outcome: Appended | Error | None = None
     leases: int = 0
+    # How many of those had commits with new columns.
+    races: int = 0
 
 
 def flush(nodes: Nodes, write: Writer, appends: Iterable[Append]) -> list[Appended | Error]:
@@ -245,9 +249,12 @@ def _commit(nodes: Nodes, written: Sequence[tuple[_Part, Grant, list[Message]]],
     requests = [
         {"token": lease.granted["token"], "runs": runs, "producer": p.append.producer, "sequence": p.append.sequence}
         | ({"replace": p.append._replaces.message()} if p.append._replaces else {})
+        | ({"declare": [lease.declaration]} if lease.declaration else {})
         for p, lease, runs in written
     ]
     for (part, lease, _), answer in zip(written, batch(nodes, "commit", requests), strict=True):
+        if lease.declaration and part.races < _MAX_RACES:
+            part.races += 1
         part.outcome = _outcome(part, answer)
         if not isinstance(answer, Error) and not isinstance(part.outcome, RefusedError | ConflictError):
             held.discard(lease)
@@ -267,11 +274,11 @@ def _outcome(part: _Part, answer: Message | Error) -> Appended | Error | None:
             return SequenceUsedError(
                 f"sequence {part.append.sequence} of {part.append.producer!r}: {verdict['reason']}"
             )
-        case "LATE" if part.leases < _MAX_LEASES:
+        case "LATE" if part.leases - part.races < _MAX_LEASES:
             return None  # That lease can never commit, so another cannot double the rows.
         case "LATE":
             return Error(
-                f'nothing was added: {_MAX_LEASES} leases in a row ended before their commit. See "tamp status"'
+                f'nothing was added: {part.leases} leases in a row ended before their commit. See "tamp status"'
             )
         case "CONFLICT":
             return ConflictError(f"nothing was changed: {verdict['reason']}")

@@ -16,6 +16,8 @@ class Grant:
     def __init__(self, granted: Message) -> None:
         self.granted = granted
         self.progress = 0
+        # For an ingest: the declaration of the new columns that its commit gives the table, if there are any.
+        self.declaration: Message | None = None
 
 
 class Lease(Grant):

@@ -1,6 +1,8 @@
 """What a commit says of the cells that it replaces."""
 
 from collections import defaultdict
+from collections.abc import Sequence
+from itertools import groupby
 from typing import TypeVar
 
 import pyarrow as pa
@@ -9,7 +11,7 @@ import pyarrow.compute as pc
 from ._arguments import instance
 from ._columns import holds
 from ._dataset import files_dataset, parquet_format
-from ._errors import BadDataError
+from ._errors import BadDataError, RefusedError
 from ._int96 import with_nanos
 from ._nodes import Message
 from ._opening import File
@@ -20,7 +22,7 @@ _Part = TypeVar("_Part", str, int)
 
 
 class Replacement:
-    def __init__(self, read: Snapshot) -> None:
+    def __init__(self, read: Snapshot, remove_rows: bool) -> None:
         instance("read", read, Snapshot, "one Snapshot")
         if read._read is None:
             raise ValueError(
@@ -28,6 +30,8 @@ class Replacement:
                 "or has a filter, or only some of a joined cell's windows"
             )
         self._snapshot, self._read = read, read._read
+        self._remove_rows = instance("remove_rows", remove_rows, bool, "True or False")
+        self._rows_read: int | None = None
         self._cells: dict[tuple[str, int], list[File]] = defaultdict(list)
         for file in read.files:
             self._cells[file.partition, file.window].append(file)
@@ -83,8 +87,27 @@ class Replacement:
         # The last row of a key wins.
         return bool(pc.min(winners(both, None)).as_py() >= len(keys[0]))
 
+    def check_count(self, runs: Sequence[Message]) -> None:
+        """Refuses new runs that have fewer rows than were read, unless the caller has agreed to that."""
+        read, given = self._snapshot, sum(file["rows"] for run in runs for file in run["files"])
+        had = sum(file.rows for file in read.files)
+        if given < had and read._options.newest_wins and not self._remove_rows:
+            # The files also hold overwritten rows, which the snapshot does not show.
+            cells = [[list(run) for _, run in groupby(cell, lambda f: f.position)] for cell in self._cells.values()]
+            shown = files_dataset(cells, read._options, read.schema, read._store.opener, None, for_view=True)
+            had = self._rows_read = shown.count_rows()
+        if given < had and not self._remove_rows:
+            raise RefusedError(
+                "INVALID",
+                f"nothing was changed: the snapshot has {had} rows and the replacement has {given}. "
+                "If rows are meant to go, pass remove_rows=True",
+            )
+
     def message(self) -> Message:
-        return self._read | {"keys_stay": self._keys_stay}
+        # A cluster of an earlier release takes no field that it does not know, so these are sent only if they are needed.
+        consent = {"remove_rows": True} if self._remove_rows else {}
+        count = {} if self._rows_read is None else {"rows_read": self._rows_read}
+        return self._read | {"keys_stay": self._keys_stay} | consent | count
 
 
 def _shared(what: str, found: set[_Part], has_rows: bool) -> _Part:

@@ -25,7 +25,7 @@ class Fit:
     settings: dict[str, bool]
     # The table's, once it has the rows' columns.
     spec: Message
-    # The table must first be given those, by Schemas.declare.
+    # The table has yet to be given those.
     is_due: bool
     # The columns whose bounds a file records.
     bounded: Sequence[str] = ()
@@ -54,6 +54,17 @@ class Schemas:
                 self._judged = {}
             fit = self._judged[key] = _fit(spec, self._try(spec, {"arrow_schema": key[2]}))
         return replace(fit, spec=_changed(spec, fit.spec))
+
+    def for_commit(self, spec: Message, table_id: str, rows: pa.Schema) -> tuple[Fit, Message | None]:
+        """Judges rows against the table as it is now, and changes nothing. Also returns the declaration with which a commit
+        gives the table their columns. That is None if the table has them, or the cluster is too old to take it."""
+        table = self._nodes.call("GET", table_path(spec["name"]))["table"]
+        if table["id"] == table_id:  # Otherwise the table was dropped, and the commit is late whatever it declares.
+            spec = table["spec"]
+        seen = {"name": spec["name"], "format": "parquet", "iceberg": spec.get("iceberg")} | _texts(spec)
+        request = {"spec": seen, "arrow_schema": _text_of(rows), "mixes_int96": "INT96" in spec["format_options"]}
+        answer = self._ask(spec, request | {"dry_run": True})
+        return _fit(spec, answer), request if answer["changed"] and answer.get("declare_at_commit") else None
 
     def declare(self, spec: Message, table_id: str, rows: pa.Schema) -> Fit:
         """Another writer may have come first, so the answer may differ from judge's."""

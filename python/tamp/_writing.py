@@ -10,7 +10,6 @@ from ._cells import by_cell, tied
 from ._describing import described
 from ._errors import BadDataError, Error, RefusedError
 from ._flush import Append, in_parallel
-from ._foreseeing import adds_rows
 from ._lease import Grant
 from ._marks import has_marks, with_marks
 from ._nodes import Message, Nodes, table_path
@@ -34,10 +33,12 @@ class Writer:
             append = replace(append, rows=with_marks(append.rows, Options.of_table(spec), self._schemas.whole(spec)))
         schema = described(append.rows)
         fit = self._schemas.judge(spec, schema)
+        if fit.is_due:
+            fit, lease.declaration = self._schemas.for_commit(spec, lease.granted["table_id"], schema)
         runs = self._runs(lease, append, fit, "")
-        if not fit.is_due or not adds_rows(self._nodes, append, lease.granted["table_id"], runs):
+        if not fit.is_due or lease.declaration:
             return runs
-        # Last, so that rows that are refused leave no column behind.
+        # Until an upgrade to level 5 is finished, columns are declared apart from the commit, and as late as can be.
         try:
             declared = self._schemas.declare(spec, lease.granted["table_id"], schema)
         except RefusedError as refusal:

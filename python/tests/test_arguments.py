@@ -119,4 +119,4 @@ def test_a_value_that_prints_otherwise_chooses_the_same_cell(client: tamp.Client
     client.append(table, ROWS, partition=region, window=window)
     with client.snapshot(table, partition=region, min_window=window, max_window=window) as snapshot:
         assert [(file.partition, file.window) for file in snapshot.files] == [("eu", 7)]
-        client.replace(snapshot, ROWS[:1])
+        client.replace(snapshot, ROWS[:1], remove_rows=True)

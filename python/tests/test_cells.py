@@ -1,9 +1,7 @@
 """Appending to several cells, reading ranges of keys, and following."""
 
 import datetime as dt
-import os
 import random
-import subprocess
 import threading
 import time
 import warnings
@@ -105,18 +103,18 @@ def test_a_followers_snapshot_ends_with_the_delete_delay(
     assert snapshot.dataset().count_rows() == 0
 
 
-def test_a_range_that_may_start_inside_a_window_warns_until_the_length_is_given(
+def test_a_range_that_may_start_inside_a_window_is_refused_until_the_length_is_given(
     client: tamp.Client, table: str, command: Callable[..., str]
 ) -> None:
     midnight, noon = 1_799_366_400, 1_799_409_600
     client.create_table(table, pa.schema({"k": pa.int64()}), sort_by=["k"])
     client.append(table, pa.table({"k": [1]}), window=midnight)
-    with pytest.warns(UserWarning, match=f"inside window {midnight}"):
-        client.snapshot(table, min_window=noon).close()
+    cause = "does not say how long its windows are"
+    with pytest.raises(tamp.RefusedError, match=cause):
+        client.snapshot(table, min_window=noon)
     for words in ["scan"], ["files"], ["table", "drop-windows"]:
-        line = [os.environ["RUN_AS_TAMP"], *words, table, f"--min-window={noon}"]
-        assert f"inside window {midnight}" in subprocess.run(line, capture_output=True, text=True, check=True).stderr
-    command("table", "retain", table, "off", "--window-length=1d")
+        assert cause in command(*words, table, f"--min-window={noon}")
+    client.set_window_length(table, dt.timedelta(days=1))
     with pytest.raises(tamp.RefusedError, match=f"inside the window from {midnight}"):
         client.snapshot(table, min_window=noon)
     command("table", "retain", table, "off", "--window-length=0")
@@ -130,6 +128,7 @@ def test_a_range_that_starts_inside_a_window_is_refused(
     ten = 1_799_402_400
     client.create_table(table, pa.schema({"k": pa.int64()}), sort_by=["k"])
     client.append(table, pa.table({"k": [1, 2]}), window=[ten, ten + 3600])
+    client.set_window_length(table, dt.timedelta(hours=1))
     cause = f"inside the window from {ten} to {ten + 3600}"
     with pytest.raises(tamp.RefusedError, match=cause):
         client.snapshot(table, min_window=ten + 1800)

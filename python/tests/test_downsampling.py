@@ -68,7 +68,7 @@ def test_old_and_late_rows_count_once(client: tamp.Client, table: str, command: 
         client.downsample(table, after=DAY, step=STEP, columns=COLUMNS)
         until_folded(client, table, written, 4 * 12 + len(recent))
         with pytest.raises(tamp.ConflictError):
-            client.replace(raw, written[:1])
+            client.replace(raw, written[:1], remove_rows=True)
 
     late = samples(OLD, range(7, 7200, 295))
     client.append(table, late)
@@ -101,7 +101,7 @@ def test_corrections_count_until_their_window_is_folded(client: tamp.Client, tab
         client.append(table, written[:1])
     until_folded(client, table, written, 4 * 6)
     with client.snapshot(table, partition="a") as read:
-        client.replace(read, written[1 : len(written) // 2])
+        client.replace(read, written[1 : len(written) // 2], remove_rows=True)
     until_folded(client, table, written[1:], 4 * 6)
     client.downsample(table, after=None)
     with pytest.raises(tamp.Error, match="could not overwrite"):

@@ -158,7 +158,7 @@ def test_int96_nanoseconds_are_filtered_and_kept(
     with client.snapshot(table) as snapshot:
         with pytest.raises(tamp.BadDataError, match="nanoseconds"):
             client.replace(snapshot, snapshot.dataset().to_table())
-        client.replace(snapshot, rows)
+        client.replace(snapshot, rows, remove_rows=True)
 
 
 def test_a_refused_write_leaves_the_schema(client: tamp.Client, table: str, command: Command) -> None:
@@ -193,20 +193,39 @@ def test_a_refused_replacement_leaves_the_schema(
     assert read(client, table).schema == KEYS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a declaration and its commit are two steps")
-def test_known_bug_a_write_that_is_refused_at_the_last_moment_leaves_its_columns(
+def before_the_first_commit(client: tamp.Client, monkeypatch: pytest.MonkeyPatch, rival: Callable[[], object]) -> None:
+    """Runs a rival's write once the client's next write has done all but commit."""
+    write = client._writer.write
+
+    def write_and_yield(*arguments: Any) -> Any:
+        monkeypatch.undo()
+        runs = write(*arguments)
+        rival()
+        return runs
+
+    monkeypatch.setattr(client._writer, "write", write_and_yield)
+
+
+def test_a_write_that_is_refused_at_the_last_moment_leaves_no_column(
     client: tamp.Client, table: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    def declare_after_a_rival(*arguments: Any) -> Any:
-        client.append(table, pa.table({"k": [1]}))
-        return declare(*arguments)
-
-    declare = client._schemas.declare
     client.create_table(table, KEYS, sort_by=["k"])
-    monkeypatch.setattr(client._schemas, "declare", declare_after_a_rival)
+    before_the_first_commit(client, monkeypatch, lambda: client.append(table, pa.table({"k": [1]})))
     with client.snapshot(table) as snapshot, pytest.raises(tamp.ConflictError):
         client.replace(snapshot, pa.table(of([1, 2])))
     assert read(client, table).schema == KEYS
+
+
+def test_a_write_whose_rival_adds_another_column_first_keeps_both(
+    client: tamp.Client, table: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    client.create_table(table, KEYS, sort_by=["k"])
+    before_the_first_commit(client, monkeypatch, lambda: client.append(table, pa.table({"k": [1], "a": ["x"]})))
+    client.append(table, pa.table({"k": [2], "b": [2.5]}))
+    assert read(client, table).sort_by("k").to_pylist() == [
+        {"k": 1, "a": "x", "b": None},
+        {"k": 2, "a": None, "b": 2.5},
+    ]
 
 
 def test_a_column_that_was_added_again_is_refused(

@@ -76,7 +76,7 @@ def test_a_correction_wins_and_only_whole_cells_are_replaced(client: tamp.Client
         with pytest.raises(ValueError, match="joined cell"):
             client.replace(part, rows_on(range(1, 3)))
     with days_of(client, table, 0, 7) as whole:
-        client.replace(whole, rows_on(range(1, 7), value=2))
+        client.replace(whole, rows_on(range(1, 7), value=2), remove_rows=True)
     with client.snapshot(table) as snapshot:
         assert list(snapshot.pandas()["v"]) == [2] * 6
 

@@ -124,6 +124,7 @@ def test_nor_any_other_call(client, proxy, table, acted):
         proxy.client.create_table(name, schema, sort_by=["k", "at"], window_by="at", window_length=hour)
         proxy.client.drop_columns(name, ["spare"])
         proxy.client.choose_bounds(name, ["v"])
+        proxy.client.set_window_length(name, hour)
         proxy.client.join_windows(name, {day: 2 * day})
         with proxy.client.snapshot(name) as read:
             proxy.client.replace(read, rows)

@@ -165,7 +165,7 @@ def test_an_empty_cell_is_replaced_in_its_place(client: tamp.Client, table: str)
     for _ in range(2):
         with client.snapshot(table, partition="eu", min_window=60, max_window=60) as cell:
             client.replace(cell, pa.table({"k": [1]}))
-    with client.snapshot(table, min_window=100) as later, pytest.raises(ValueError, match="which window"):
+    with client.snapshot(table, min_window=61) as later, pytest.raises(ValueError, match="which window"):
         client.replace(later, pa.table({"k": [2]}))
     with client.snapshot(table) as snapshot:
         assert [(file.partition, file.window, file.rows) for file in snapshot.files] == [("eu", 60, 1)]

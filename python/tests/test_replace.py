@@ -24,10 +24,16 @@ def hours(client: tamp.Client, table: str) -> str:
 def test_a_replacement_takes_only_the_cells_that_were_read(client: tamp.Client, hours: str) -> None:
     with client.snapshot(hours, max_window=2) as read:
         client.append(hours, pa.table({"k": [4]}), window=3)
-        assert client.replace(read, pa.table({"k": [12]}), window=1, producer="p", sequence=1) == tamp.Appended(3)
-        assert client.replace(read, pa.table({"k": [12]}), window=1, producer="p", sequence=1).duplicate
+        assert client.replace(
+            read, pa.table({"k": [12]}), window=1, producer="p", sequence=1, remove_rows=True
+        ) == tamp.Appended(3)
+        assert client.replace(
+            read, pa.table({"k": [12]}), window=1, producer="p", sequence=1, remove_rows=True
+        ).duplicate
     assert values(client, hours) == [3, 4, 12]
-    client.replace(client.follow(hours, min_window=3).current(), pa.table({"k": pa.array([], pa.int64())}))
+    client.replace(
+        client.follow(hours, min_window=3).current(), pa.table({"k": pa.array([], pa.int64())}), remove_rows=True
+    )
     assert values(client, hours) == [12]
 
 
@@ -36,20 +42,20 @@ def test_a_write_to_one_of_the_cells_is_a_conflict(client: tamp.Client, hours: s
     with client.snapshot(hours, max_window=2) as read:
         client.append(hours, pa.table({"k": [9]}), window=window)
         with pytest.raises(tamp.ConflictError, match=f"window {window}"):
-            client.replace(read, pa.table({"k": [12]}), window=1)
+            client.replace(read, pa.table({"k": [12]}), window=1, remove_rows=True)
     assert values(client, hours) == [1, 2, 3, 9]
 
 
 def test_a_cell_that_was_emptied_before_the_read_is_replaced(client: tamp.Client, hours: str) -> None:
     for rows in [], [12]:
         with client.snapshot(hours, min_window=3, max_window=3) as read:
-            client.replace(read, pa.table({"k": pa.array(rows, pa.int64())}))
+            client.replace(read, pa.table({"k": pa.array(rows, pa.int64())}), remove_rows=True)
     assert values(client, hours) == [1, 2, 12]
 
 
 def test_a_part_of_a_cell_cannot_stand_for_the_whole(client: tamp.Client, hours: str) -> None:
     with client.snapshot(hours, key=1) as read, pytest.raises(ValueError, match="range of keys"):
-        client.replace(read, pa.table({"k": [12]}), window=1)
+        client.replace(read, pa.table({"k": [12]}), window=1, remove_rows=True)
     with client.snapshot(hours, min_window=1) as read, pytest.raises(ValueError, match="which window"):
         client.replace(read, pa.table({"k": [12]}))
     assert values(client, hours) == [1, 2, 3]
@@ -95,11 +101,32 @@ def test_no_key_of_a_newest_wins_table_leaves_its_cell(client: tamp.Client, tabl
         bucketed = pa.table({"k": [0]})
         for moved, windows in (rows, [3, 3, 3, 3]), (rows, [1, 2, 2, 3]), (rows[:1], [4]), (bucketed, [3]):
             with pytest.raises(tamp.RefusedError, match="could move keys"):
-                client.replace(read, moved, window=windows)
+                client.replace(read, moved, window=windows, remove_rows=True)
         assert values(client, table) == [1, 2, 3, 3]
-        client.replace(read, pa.table({"k": [3, 2], "v": ["corrected", "b"]}), window=[3, 1])
+        client.replace(read, pa.table({"k": [3, 2], "v": ["corrected", "b"]}), window=[3, 1], remove_rows=True)
     with client.snapshot(table, min_window=3) as read:
         with pytest.raises(tamp.RefusedError, match="could move keys"):
             client.replace(read, read.dataset().to_table(), window=1)
         client.replace(read, pa.table({"k": [3, 4]}))
     assert values(client, table) == [2, 3, 4]
+
+
+@pytest.mark.parametrize("newest_wins", [False, True])
+def test_a_replacement_removes_rows_only_with_consent(client: tamp.Client, table: str, newest_wins: bool) -> None:
+    table = table.replace("[", "-").strip("]")
+    rows = pa.table({"k": [1, 2, 3]})
+    client.create_table(table, rows.schema, sort_by=["k"], newest_wins=newest_wins)
+    client.append(table, rows)
+    client.append(table, rows[:1])
+    with client.snapshot(table) as read:
+        whole = read.dataset().to_table()
+        for short in whole[1:], whole[:0]:
+            with pytest.raises(tamp.RefusedError, match="remove_rows=True"):
+                client.replace(read, short)
+        # An overwritten row does not count as removed.
+        client.replace(read, whole)
+    with client.snapshot(table) as read:
+        assert read.dataset().count_rows() == (3 if newest_wins else 4)
+        client.replace(read, rows[:1], remove_rows=True)
+    with client.snapshot(table) as read:
+        assert read.dataset().to_table() == rows[:1]

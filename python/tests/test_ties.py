@@ -109,7 +109,7 @@ def test_a_replacement_puts_its_rows_in_their_cells(client: tamp.Client, newest_
     with client.snapshot(table) as read:
         with pytest.raises(tamp.BadDataError, match="give no window"):
             client.replace(read, rows, window=TEN + 3600)
-        client.replace(read, rows[1:].to_reader())
+        client.replace(read, rows[1:].to_reader(), remove_rows=True)
     assert cells(client, table) == {("a", TEN): [1], ("a", TEN + 3600): [2]}
 
 

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"cmp"
+
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -95,7 +97,7 @@ func (c *Catalog) applyStep(s *step) *wire.Outcome {
 		}
 		return c.grant(s.Owner, s.Grant)
 	}
-	if refusal := c.RefuseInPhase(s.Other); refusal != nil {
+	if refusal := cmp.Or(c.RefuseInPhase(s.Other), c.refuseUnsaveable(s.Other)); refusal != nil {
 		return refusal
 	}
 	return c.applyAndRemember(s.Other)

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -12,7 +11,6 @@ import (
 	"github.com/quarrystone/tamp/internal/core/intact"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/runstore"
-	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -120,8 +118,9 @@ func TestAProducerWithAFlippedBitIsNeverAnsweredFromOrSaved(t *testing.T) {
 }
 
 // grantWithAChangedPath returns the hashes of a job's inputs before and after the change, and a way to try its result.
-func grantWithAChangedPath() (sound, changed uint64, commits func(inputsHash uint64) bool) {
+func grantWithAChangedPath(safeDefaults bool) (sound, changed uint64, commits func(inputsHash uint64) bool) {
 	c, _ := withOneTable()
+	applyOne(c, &wire.Command{Op: &wire.Command_Configure{Configure: &tampv1.ConfigureRequest{Settings: &tampv1.Settings{SafeDefaults: safeDefaults}}}})
 	for range 2 {
 		o := applyOne(c, &wire.Command{Op: &wire.Command_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: "t"}}})
 		f := &tampv1.File{Path: rules.Prefix(o.Root, TableID(o.TableId), o.Lease.Token) + "in", Bytes: 1, Rows: 1}
@@ -142,7 +141,7 @@ func grantWithAChangedPath() (sound, changed uint64, commits func(inputsHash uin
 }
 
 func TestAResultForOtherFilesThanItsJobsInputsIsInvalid(t *testing.T) {
-	sound, changed, commits := grantWithAChangedPath()
+	sound, changed, commits := grantWithAChangedPath(false)
 	if commits(changed) {
 		t.Error("the result for other files committed")
 	}
@@ -151,10 +150,14 @@ func TestAResultForOtherFilesThanItsJobsInputsIsInvalid(t *testing.T) {
 	}
 }
 
-func TestKnownBugAWorkerThatGivesNoHashCommitsAMergeOfOtherFiles(t *testing.T) {
-	var wrong error
-	if _, _, commits := grantWithAChangedPath(); commits(0) {
-		wrong = errors.New("the result for other files committed")
+func TestAResultMustNameItsInputsOnceTheClusterHasTheSafeDefaults(t *testing.T) {
+	sound, _, commits := grantWithAChangedPath(true)
+	if commits(0) {
+		t.Error("a result with no hash committed")
+	} else if !commits(sound) {
+		t.Error("the sound result did not commit afterwards")
 	}
-	known.Bug(t, wrong)
+	if _, _, commits := grantWithAChangedPath(false); !commits(0) {
+		t.Error("an upgrade stops a worker that gives no hash")
+	}
 }

@@ -257,7 +257,7 @@ func TestAListingThatCutsAJoinedCellIsOnlyForAReaderThatFiltersRows(t *testing.T
 	}
 	for _, tied := range []int64{0, hourSeconds} {
 		for _, each := range cases {
-			image, want := *table.Image(), each.untied
+			image, want := withOldDefaults(table.Image()), each.untied
 			if image.cached.windowSeconds = tied; tied != 0 {
 				want = each.tied
 			}
@@ -272,7 +272,7 @@ func TestJoinedDaysAreNotTakenForTheLengthOfLaterWindows(t *testing.T) {
 	t.Parallel()
 	c, table := withCells(t, 25, func(i int) Cell { return Cell{Window: someWeek + int64(i)*hourSeconds} }, daySeconds)
 	applyOne(c, table.Image().NextJoin(someWeek+daySeconds))
-	if _, err := table.Image().JudgeListing(&tampv1.ListFilesRequest{MinWindow: new(int64(someWeek + 25*hourSeconds))}); err != nil {
+	if _, err := withOldDefaults(table.Image()).JudgeListing(&tampv1.ListFilesRequest{MinWindow: new(int64(someWeek + 25*hourSeconds))}); err != nil {
 		t.Error(err)
 	}
 }

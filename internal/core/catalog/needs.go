@@ -104,6 +104,9 @@ func (c *Catalog) needsOfResult(result *wire.Result) {
 		scan := t.scanCells(r.GetCells(), maxReplacedRuns, maxReplacementSeeks)
 		c.triedWork += scan.work() - most
 		t.needsOfDropping(r.GetCells())
+		if scan.whole {
+			_ = t.checkRangeStart(r.GetCells())
+		}
 	}
 }
 

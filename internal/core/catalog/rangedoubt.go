@@ -73,18 +73,6 @@ func (im *Image) doubtWithin(filter *tampv1.ListFilesRequest, lookBack, clearanc
 	return d
 }
 
-// longestBeside returns how long a table's other windows can be if one has a length. Months, quarters and years
-// differ by up to three days, and a change of the clocks takes an hour from a day or a week.
-func longestBeside(length int64) int64 {
-	switch {
-	case length >= 28*daySeconds-hourSeconds:
-		return length + 3*daySeconds + 2*hourSeconds
-	case length%daySeconds == daySeconds-hourSeconds:
-		return length + 2*hourSeconds
-	}
-	return length
-}
-
 // calendarLength returns the length of the doubted window if the table's are weeks or months of UTC, and otherwise 0.
 func (d *doubt) calendarLength() int64 {
 	weeks, months := d.gap == weekSeconds, d.gap <= 31*daySeconds

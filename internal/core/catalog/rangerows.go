@@ -77,9 +77,9 @@ func countSides(columns map[string]sides, unknown bool) rowTimes {
 }
 
 // judgeRowsOfEach finds a window with rows on both sides of a start that others fit, as if tenants have the days of their own zones.
-func (im *Image) judgeRowsOfEach(filter *tampv1.ListFilesRequest) (doubt string, err error) {
+func (im *Image) judgeRowsOfEach(filter *tampv1.ListFilesRequest) error {
 	if im.spec.GetFormat() != parquetFormat {
-		return "", nil
+		return nil
 	}
 	start := filter.GetMinWindow()
 	from := start - cmp.Or(im.windowSeconds(), undeclaredLookBack/2) + 1
@@ -92,13 +92,12 @@ func (im *Image) judgeRowsOfEach(filter *tampv1.ListFilesRequest) (doubt string,
 		if countSides(columns, false).spanning == 0 || im.calendarEndsEarly(filter, last.Window) {
 			continue
 		}
-		doubt = cmp.Or(doubt, mayCut(last))
 		maps.DeleteFunc(columns, func(name string, _ sides) bool { return overrunning()[name] })
 		if countSides(columns, false).span() {
-			return "", cutsRows(start, last.Window)
+			return cutsRows(start, last.Window)
 		}
 	}
-	return doubt, nil
+	return nil
 }
 
 // overrunningColumns returns those that windows cannot go by, since a nearby window has times that its partition's next one would have taken.
@@ -121,10 +120,10 @@ func (im *Image) overrunningColumns(filter *tampv1.ListFilesRequest) map[string]
 }
 
 // judgeLengthOfEach finds a window of the declared length that a start cuts, though other partitions' windows fit it.
-func (im *Image) judgeLengthOfEach(filter *tampv1.ListFilesRequest) (doubt string, err error) {
+func (im *Image) judgeLengthOfEach(filter *tampv1.ListFilesRequest) error {
 	start, length := filter.GetMinWindow(), im.windowSeconds()
 	if length == 0 {
-		return "", nil
+		return nil
 	}
 	// Each partition's last window up to the start, and how far it is from the one before.
 	type last struct {
@@ -141,20 +140,12 @@ func (im *Image) judgeLengthOfEach(filter *tampv1.ListFilesRequest) (doubt strin
 		return true
 	})
 	for _, l := range lasts {
-		switch {
-		case l.Window == start || l.Window+length <= start || im.IsJoined(l.Cell):
-		case l.gap == length && longestBeside(start-l.Window) < length && im.keepsToLength(filter, l.Partition):
-			return "", startsInside(start, l.Window, length)
-		case doubt != "" || l.gap != 0 && l.gap <= start-l.Window:
-		case !im.calendarEndsEarly(filter, l.Window):
-			doubt = mayCut(l.Cell)
+		reachesIn := l.Window != start && l.Window+length > start && !im.IsJoined(l.Cell)
+		if reachesIn && l.gap == length && longestBeside(start-l.Window) < length && im.keepsToLength(filter, l.Partition) {
+			return startsInside(start, l.Window, length)
 		}
 	}
-	return doubt, nil
-}
-
-func mayCut(cell Cell) string {
-	return fmt.Sprintf("the range may start inside window %d of partition %q, whose rows are left out. Start there, and filter the rows by their time", cell.Window, cell.Partition)
+	return nil
 }
 
 func cutsRows(start, window int64) error {

@@ -13,20 +13,19 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// A window is named by its start, so a range that starts inside one would leave out its later rows. Such a listing is
-// refused. To add the window instead would give other cells than were asked for, which a replacement then drops.
+// A window is named by its start, so a range that starts inside a window leaves out that window's later rows. Suppose that a
+// partition has windows of six hours. A range from 03:00 does not have the window of 00:00, and so misses the row of 04:00.
+// To add that window would give other cells than were asked for, which a drop or a replacement then removes.
 //
-// Whether a start is inside a window is decided by the best evidence there is: the table's declared length, else the
-// times of that window's rows, and only without both, what the windows' starts look like.
+// So a range passes only if no earlier window can reach into it. The table's length of windows says how far one reaches.
+// Without a length, any earlier window may. From level 5 a replacement is judged by this rule when it is applied,
+// so a change to checkRangeStart needs a new level.
 
 const (
 	minuteSeconds = 60
 	hourSeconds   = 60 * minuteSeconds
 	daySeconds    = 24 * hourSeconds
 	weekSeconds   = 7 * daySeconds
-
-	// A check looks this many windows, or days, before a start.
-	nearbyWindows = 8
 
 	giveTheLength = `give the length with "tamp table retain --window-length"`
 )
@@ -36,36 +35,8 @@ func (t *tableState) windowSeconds() int64 {
 	return cmp.Or(t.cached.windowSeconds, int64(t.UntiedWindowSeconds()))
 }
 
-// mayStartInside reports whether a listing's range can start inside a window.
-func (t *tableState) mayStartInside(filter *tampv1.ListFilesRequest) bool {
-	start, end := runstore.WindowsOf(cellsOf(filter))
-	namedByEnd := t.retention != nil && t.windowSeconds() == 0
-	// One window is asked for by its name, which only a tie shows to be impossible.
-	return (start < end || start == end && t.cached.windowSeconds != 0) && !namedByEnd && (Cell{Window: start}).Untimed() == 0
-}
-
-// cellsAroundStart returns the cells of a listing, and those before it that show whether it starts inside a window.
-func (t *tableState) cellsAroundStart(filter *tampv1.ListFilesRequest) *tampv1.Cells {
-	switch {
-	case !t.mayStartInside(filter):
-		return cellsOf(filter)
-	case t.windowSeconds() == 0:
-		return cellsFrom(filter, undeclaredLookBack)
-	}
-	return t.cellsNearStart(filter)
-}
-
-func (t *tableState) cellsNearStart(filter *tampv1.ListFilesRequest) *tampv1.Cells {
-	return cellsFrom(filter, nearbyWindows*max(daySeconds, t.windowSeconds()))
-}
-
-func cellsFrom(filter *tampv1.ListFilesRequest, lookBack int64) *tampv1.Cells {
-	cells := cellsOf(filter)
-	cells.MinWindow = new(filter.GetMinWindow() - lookBack)
-	return cells
-}
-
-// JudgeListing refuses what its caller would misread, and otherwise is JudgeRangeStart.
+// JudgeListing refuses a listing that its caller would misread. In a table without the safe defaults it lets a range pass that only
+// may start inside a window, and returns the doubt. No call that removes rows may go on with a doubt.
 func (im *Image) JudgeListing(filter *tampv1.ListFilesRequest) (doubt string, _ error) {
 	if filter.GetSequences() && !filter.GetCopiesJoining() && im.spec.GetDownsampling() != nil {
 		return "", errors.New("the table is downsampled, and a copy of it by this program would not know which rows are folded: upgrade it")
@@ -76,126 +47,140 @@ func (im *Image) JudgeListing(filter *tampv1.ListFilesRequest) (doubt string, _ 
 	if err := im.checkJoinedCells(filter); err != nil {
 		return "", err
 	}
-	return im.JudgeRangeStart(filter)
-}
-
-// JudgeRangeStart refuses a range of windows that starts inside one that has rows. If it only may, the doubt names that window.
-func (im *Image) JudgeRangeStart(filter *tampv1.ListFilesRequest) (doubt string, _ error) {
-	if !im.mayStartInside(filter) {
-		return "", nil
-	}
-	doubt, err := im.judgeLastWindow(filter)
-	// The rest looks at every partition, so a follower has it only for its first listing.
-	if err != nil || im.cached.windowSeconds != 0 || im.windowSeconds() == 1 || filter.GetSince() != "" {
-		return doubt, err
-	}
-	ofLength, err := im.judgeLengthOfEach(filter)
-	if err != nil {
+	err := im.CheckRangeStart(filter)
+	if err == nil || im.spec.GetSafeDefaults() {
 		return "", err
 	}
-	ofRows, err := im.judgeRowsOfEach(filter)
-	return cmp.Or(doubt, ofLength, ofRows), err
+	return err.Error(), im.guessRangeStart(filter)
 }
 
-// judgeLastWindow takes all the listed partitions to have the same windows.
-func (im *Image) judgeLastWindow(filter *tampv1.ListFilesRequest) (doubt string, _ error) {
-	start, d := filter.GetMinWindow(), im.doubtOf(filter)
-	before, length := im.windowBefore(start, im.cellsNearStart(filter))
-	seemsInside := length != 0 && before > start-length
-	if !seemsInside {
-		if d == nil {
-			return "", nil
-		}
-		before, length = d.before, d.calendarLength()
-		seemsInside = length != 0 && !im.joinsToAtMost(d.gap)
+// CheckRangeStart refuses a range of windows that may start inside one that has rows.
+func (im *Image) CheckRangeStart(filter *tampv1.ListFilesRequest) error {
+	return im.checkRangeStart(cellsOf(filter))
+}
+
+// isRange reports whether some cells have a start that could be inside a window. One window alone is asked for by its name,
+// and only a tie shows that a name is impossible. A retention that gives no length says that windows are named by their end.
+func (t *tableState) isRange(cells *tampv1.Cells) bool {
+	start, end := runstore.WindowsOf(cells)
+	namedByEnd := t.retention != nil && t.windowSeconds() == 0
+	return start != math.MinInt64 && !namedByEnd && (start < end || start == end && t.cached.windowSeconds != 0)
+}
+
+// cellsAroundStart returns the cells of a listing, and the earlier ones that JudgeListing looks at.
+func (t *tableState) cellsAroundStart(filter *tampv1.ListFilesRequest) *tampv1.Cells {
+	cells := cellsOf(filter)
+	switch {
+	case !t.isRange(cells):
+	case t.windowSeconds() == 0:
+		cells.MinWindow = nil
+	case !t.spec.GetSafeDefaults() && t.mayStartInside(filter):
+		return t.cellsNearStart(filter)
+	default:
+		cells.MinWindow = new(t.firstToReach(cells.GetMinWindow()))
 	}
-	if im.windowSeconds() != 0 {
-		switch {
-		case im.cached.windowSeconds == 0 && im.calendarEndsEarly(filter, before):
-			if start-before > weekSeconds { // Months are known, and the days on which clocks change are not.
-				return "", nil
+	return cells
+}
+
+// firstToReach returns the earliest window that can have rows of a time, by the table's length.
+func (t *tableState) firstToReach(start int64) int64 {
+	length := t.windowSeconds()
+	// A length of 1 s says that windows are only names. Otherwise a number that is too large for Unix seconds is in
+	// milliseconds, microseconds or nanoseconds. A tie always gives seconds.
+	for n := start; t.cached.windowSeconds == 0 && length > 1 && n > runstore.MaxTimedWindow && length < math.MaxInt64/1000; n /= 1000 {
+		length *= 1000
+	}
+	return max(start, math.MinInt64+length) - length + 1
+}
+
+func (t *tableState) checkRangeStart(cells *tampv1.Cells) (err error) {
+	if !t.isRange(cells) {
+		return nil
+	}
+	start := cells.GetMinWindow()
+	if t.windowSeconds() == 0 {
+		t.eachLiveCell(cells.Partition, math.MinInt64, start-1, func(earlier Cell) bool {
+			if !t.countsUpTo(earlier, start) {
+				err = fmt.Errorf("table %q does not say how long its windows are, so the range from %d may start inside an earlier window of partition %q, whose later rows would be left out. "+
+					`Give the greatest length once, as in "tamp table retain %s off --window-length 1h", or 1s if windows are only names`,
+					t.spec.GetName(), start, earlier.Partition, t.spec.GetName())
 			}
-		case seemsInside:
-			return "", startsInside(start, before, length)
-		}
-		return fmt.Sprintf("the windows of table %q are not all of its declared length, so the range may start inside window %d, whose rows are left out", im.spec.GetName(), before), nil
+			return err == nil
+		})
+		return err
 	}
-	switch rows := im.rowTimesOf(filter.Partition, before, start); {
-	case seemsInside && !rows.allEarlier():
-		return "", fmt.Errorf("%w. If windows are shorter than that, %s", startsInside(start, before, length), giveTheLength)
-	case rows.span():
-		return "", cutsRows(start, before)
-	}
-	return fmt.Sprintf("table %q does not say how long its windows are, so the range may start inside window %d, whose rows are left out. Start there, or %s", im.spec.GetName(), before, giveTheLength), nil
-}
-
-// calendarEndsEarly reports whether a window may end at a range's start, short of the declared length, because months differ or the clocks went forward.
-func (im *Image) calendarEndsEarly(filter *tampv1.ListFilesRequest, window int64) bool {
-	length, end := im.windowSeconds(), filter.GetMinWindow()
-	if end-window >= length || longestBeside(end-window) < length {
-		return false
-	}
-	// The zone is that in which the window starts a month.
-	near := time.Unix(window+daySeconds, 0).UTC()
-	offset := time.Date(near.Year(), near.Month(), 1, 0, 0, 0, 0, time.UTC).Unix() - window
-	fits := func(other int64) bool {
-		if length < 28*daySeconds {
-			return window%daySeconds != 0 && other != window+length
-		}
-		return slices.ContainsFunc([]int64{0, -hourSeconds, hourSeconds}, func(change int64) bool {
-			local := other + offset + change
-			return (change == 0 || offset != 0) && -daySeconds < offset && offset < daySeconds && local%daySeconds == 0 && startsMonth(local)
+	if first := t.firstToReach(start); first < start {
+		t.eachLiveCell(cells.Partition, first, start-1, func(earlier Cell) bool {
+			// A listing has all of a joined cell that it starts inside, and a removal has its own check of that.
+			if !t.IsJoined(earlier) && !t.endsEarly(earlier, start) {
+				err = startsInside(start, earlier.Window, start-first+1)
+			}
+			return err == nil
 		})
 	}
-	all := fits(end)
-	im.runsIn(im.cellsNearStart(filter), func(run *Run) bool {
-		all = all && fits(run.Window)
-		return all
-	})
-	return all
+	return err
 }
 
-func startsMonth(midnight int64) bool { return time.Unix(midnight, 0).UTC().Day() == 1 }
+// eachLiveCell visits the cell of each live run in a range of windows, while visit returns true.
+func (t *tableState) eachLiveCell(partition *string, first, last int64, visit func(Cell) bool) {
+	t.runs.Stretches(&tampv1.Cells{Partition: partition, MinWindow: &first, MaxWindow: &last}, math.MaxInt, func(run *Run) bool {
+		return !t.Live(run) || visit(run.Cell)
+	})
+}
+
+func (t *tableState) hasWindowIn(partition string, first, last int64) (found bool) {
+	t.eachLiveCell(&partition, first, last, func(Cell) bool { found = true; return false })
+	return found
+}
+
+// countsUpTo reports whether a window is a counter, such as a batch's number, that a range's start cannot be inside:
+// the start is too small to be a time, and the partition has that very number or the one before.
+func (t *tableState) countsUpTo(earlier Cell, start int64) bool {
+	return start < runstore.MinTimedWindow && t.hasWindowIn(earlier.Partition, start-1, start)
+}
+
+// endsEarly reports whether the calendar ends a window at a range's start, before the table's length has passed.
+// February is shorter than a length of 31 days, and the day on which the clocks go forward has 23 hours.
+func (t *tableState) endsEarly(earlier Cell, start int64) bool {
+	length, gap := t.windowSeconds(), start-earlier.Window
+	if t.cached.windowSeconds != 0 || length < daySeconds {
+		return false
+	}
+	// These are the days of the longest month, quarter, half and year.
+	if slices.Contains([]int64{31, 92, 184, 366}, length/daySeconds) {
+		zone, next := zoneOfMonth(earlier.Window), zoneOfMonth(start)
+		if longestBeside(gap) < length || max(zone, -zone) >= daySeconds || max(next-zone, zone-next) > hourSeconds {
+			return false
+		}
+		if zone == next {
+			return true
+		}
+	} else if days := length / daySeconds * daySeconds; length-days > hourSeconds || gap != days && gap != days-hourSeconds {
+		return false
+	}
+	// Either the clocks changed, or the start is midnight in the next zone. Only this partition's own next window shows which.
+	return t.hasWindowIn(earlier.Partition, start, start)
+}
+
+// zoneOfMonth returns the offset from UTC, in seconds, of the zone in which a time starts a month. If there is none, it is a day or more either way.
+func zoneOfMonth(start int64) int64 {
+	near := time.Unix(start+daySeconds, 0).UTC()
+	return time.Date(near.Year(), near.Month(), 1, 0, 0, 0, 0, time.UTC).Unix() - start
+}
+
+// longestBeside returns how long a table's other windows can be if one has a length. Months, quarters and years
+// differ by up to three days, and a change of the clocks takes an hour from a day or a week.
+func longestBeside(length int64) int64 {
+	switch {
+	case length >= 28*daySeconds-hourSeconds:
+		return length + 3*daySeconds + 2*hourSeconds
+	case length%daySeconds == daySeconds-hourSeconds:
+		return length + 2*hourSeconds
+	}
+	return length
+}
 
 func startsInside(start, before, length int64) error {
 	return fmt.Errorf("the min window, %d, is inside the window from %d to %d, whose rows would be left out: start at one of those two, and filter the rows by their time",
 		start, before, before+length)
-}
-
-// windowBefore returns the last of some cells' windows before a time, and how long windows are. The length is 0 if the
-// time may be the start of one. A table that declares none is taken to have the longest that its windows' starts allow:
-// a day, an hour, or an even part of an hour down to a minute.
-func (im *Image) windowBefore(time int64, cells *tampv1.Cells) (before, length int64) {
-	declared, first, several := im.windowSeconds(), int64(0), false
-	before = math.MinInt64
-	im.runsIn(cells, func(run *Run) bool {
-		if length == 0 {
-			first, length = run.Window, declared
-			if declared == 0 {
-				length = gcd(daySeconds, first)
-			}
-		}
-		length, several = gcd(length, run.Window-first), several || run.Window != first
-		if declared == 0 && (length < daySeconds || im.joinsToAtMost(daySeconds)) {
-			length = gcd(length, hourSeconds)
-		}
-		if run.Window < time {
-			before = max(before, run.Window)
-		}
-		return (time-first)%length != 0
-	})
-	if declared == 0 && !several && length != 0 {
-		length = gcd(length, hourSeconds) // One start at midnight does not show that windows are days.
-	}
-	if length == 0 || (time-first)%length == 0 || declared == 0 && length < minuteSeconds {
-		return before, 0
-	}
-	return before, length
-}
-
-func gcd(a, b int64) int64 {
-	for b != 0 {
-		a, b = b, a%b
-	}
-	return max(a, -a)
 }

@@ -1,246 +1,155 @@
 package catalog
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/quarrystone/tamp/internal/proof/known"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-func TestARangeThatStartsInsideAWindowIsRefused(t *testing.T) {
+func declareLength(t *testing.T, c *Catalog, seconds int64) {
+	applyLines(t, c, fmt.Sprintf(`alter_table {table: "t" id: 64 revision: %d retention {window_seconds: %d}}`, c.Table("t").revision, seconds))
+}
+
+// Each partition has windows of its own length and zone, and the test knows where they end.
+func TestNoRangeThatCutsAWindowIsListedInANewTable(t *testing.T) {
 	t.Parallel()
-	const midnight, minute, hour, day = 1_799_366_400, minuteSeconds, hourSeconds, daySeconds
-	const accepted = -1
-	for name, test := range map[string]struct {
-		retention     string
-		windows       []int64 // From midnight.
-		start, inside int64
-		// The windows fit a table for which the start is sound too, and are no unit of the calendar.
-		doubted bool
-	}{
-		"hours":                          {windows: []int64{10 * hour, 11 * hour}, start: 10*hour + 1, inside: 10 * hour},
-		"one hour":                       {windows: []int64{10 * hour}, start: 11*hour - 1, inside: 10 * hour},
-		"the start of an hour":           {windows: []int64{10 * hour, 11 * hour}, start: 11 * hour, inside: accepted},
-		"an hour with no rows":           {windows: []int64{2 * hour, 4 * hour}, start: 3 * hour, inside: accepted},
-		"inside an hour with no rows":    {windows: []int64{2 * hour, 4 * hour}, start: 3*hour + minute, inside: accepted},
-		"days":                           {windows: []int64{-day, 0}, start: 10 * hour, inside: 0},
-		"the first hour of a day":        {windows: []int64{0}, start: hour, inside: accepted},
-		"five minutes":                   {windows: []int64{hour, hour + 5*minute}, start: hour + 6*minute, inside: hour + 5*minute},
-		"the start of five minutes":      {windows: []int64{hour - 5*minute, hour}, start: hour + 5*minute, inside: accepted},
-		"any times":                      {windows: []int64{30, 60}, start: 31, inside: accepted},
-		"no times":                       {windows: []int64{hour - midnight, 2*hour - midnight}, start: hour + 1 - midnight, inside: accepted},
-		"declared days of another zone":  {retention: "window_seconds: 86400", windows: []int64{5 * hour}, start: day, inside: 5 * hour},
-		"weeks":                          {windows: []int64{-4 * day, 3 * day}, start: 0, inside: -4 * day},
-		"the latest week":                {windows: []int64{-13 * day, -6 * day}, start: 0, inside: -6 * day},
-		"the start of a week":            {windows: []int64{-14 * day, -7 * day}, start: 0, inside: accepted},
-		"six hours":                      {windows: []int64{0, 6 * hour, 12 * hour}, start: 15 * hour, inside: 12 * hour, doubted: true},
-		"days of another zone":           {windows: []int64{-43 * hour, -19 * hour, 5 * hour}, start: 0, inside: -19 * hour, doubted: true},
-		"ten seconds":                    {windows: []int64{10, 20, 30}, start: 25, inside: 20, doubted: true},
-		"a first day":                    {windows: []int64{0}, start: 12 * hour, inside: 0, doubted: true},
-		"months":                         {windows: []int64{-38 * day, -7 * day}, start: 20 * day, inside: -7 * day},
-		"months that are declared":       {retention: "window_seconds: 2678400", windows: []int64{-68 * day, -38 * day, -7 * day}, start: 7 * day, inside: -7 * day},
-		"the first of March":             {retention: "window_seconds: 2678400", windows: []int64{-7 * day, 24 * day}, start: 52 * day, inside: accepted},
-		"that of another zone":           {retention: "window_seconds: 2678400", windows: []int64{-7*day - hour, 24*day - hour}, start: 52*day - hour, inside: accepted},
-		"thirty days from 1 February":    {retention: "window_seconds: 2592000", windows: []int64{-6 * day, 24 * day}, start: 52 * day, inside: 24 * day},
-		"the last hour of a whole day":   {retention: "window_seconds: 86400", windows: []int64{5 * hour, 29 * hour}, start: 28 * hour, inside: 5 * hour},
-		"the 29th of January":            {retention: "window_seconds: 2678400", windows: []int64{-7 * day, 24 * day}, start: 21 * day, inside: -7 * day},
-		"the day after a short one":      {retention: "window_seconds: 86400", windows: []int64{-19 * hour, 5 * hour}, start: 28 * hour, inside: 5 * hour, doubted: true},
-		"days around a change of clocks": {retention: "window_seconds: 86400", windows: []int64{-43 * hour, -20 * hour, 4 * hour}, start: 12 * hour, inside: 4 * hour, doubted: true},
-		"declared days, a week apart":    {retention: "window_seconds: 86400", windows: []int64{-11 * day, -4 * day}, start: 0, inside: accepted},
-		"the start of a month":           {windows: []int64{-38 * day, -7 * day}, start: 24 * day, inside: accepted},
-		"evenly spaced hours":            {windows: []int64{0, 5 * hour, 10 * hour}, start: hour, inside: accepted},
-		"days, lately a week apart":      {windows: []int64{-100 * day, -11 * day, -4 * day}, start: 0, inside: accepted},
-		"days with gaps":                 {windows: []int64{-7 * day, -2 * day}, start: 0, inside: accepted},
-		"declared weeks":                 {retention: "window_seconds: 604800", windows: []int64{-4 * day, 3 * day}, start: 0, inside: -4 * day},
-		"shorter than they are declared": {retention: "window_seconds: 86400", windows: []int64{hour, 2 * hour}, start: 3 * hour, inside: accepted},
-		"named by their end":             {retention: "window_seconds: 0", windows: []int64{hour, 2 * hour}, start: hour + 1, inside: accepted},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := withWindows(t, midnight, test.windows)
-			if test.retention != "" {
-				applyLines(t, c, fmt.Sprintf(`alter_table {table: "t" id: 64 retention {seconds: 1 cutoff: 1 %s}}`, test.retention))
-			}
-			filter := &tampv1.ListFilesRequest{MinWindow: new(midnight + test.start)}
-			doubt, err := c.Table("t").ImageFor(filter).JudgeListing(filter)
-			if test.doubted {
-				if err != nil || !strings.Contains(doubt, fmt.Sprint(midnight+test.inside)) {
-					t.Errorf("got %v, and the doubt %q", err, doubt)
-				}
-			} else if want := fmt.Sprint("inside the window from ", midnight+test.inside); test.inside != accepted && (err == nil || !strings.Contains(err.Error(), want)) {
-				t.Errorf("got %v, want %q", err, want)
-			} else if test.inside == accepted && err != nil {
-				t.Error(err)
-			}
-		})
-	}
-}
-
-func withWindows(t *testing.T, from int64, windows []int64) *Catalog {
-	c := New(0, 1, nil)
-	applyLines(t, c, `create_table {spec {name: "t" format: "f"}}`, "take_block {count: 20}")
-	for i, window := range windows {
-		applyLines(t, c, fmt.Sprintf(`commit {#%d@0 runs {window: %d file(%[1]d, a, 1, a, z)}}`, 2+i, from+window))
-	}
-	return c
-}
-
-func TestTheStartsOfJoinedWindowsShowNoLength(t *testing.T) {
-	const midnight, joined = 1_799_366_400, 4 * hourSeconds
-	c := New(0, 1, nil)
-	applyLines(t, c, `create_table {spec {name: "t" format: "f"}}`, "take_block {count: 3}",
-		fmt.Sprintf(`alter_table {table: "t" joining {steps {seconds: %d} keys_decide_windows: true}}`, joined))
-	for i := range 3 {
-		applyLines(t, c, fmt.Sprintf(`commit {#%d@0 runs {window: %d file(%[1]d, a, 1, a, z)}}`, 2+i, midnight+i*joined))
-	}
-	hour := &tampv1.ListFilesRequest{MinWindow: new(int64(midnight + 2*joined + hourSeconds))}
-	if _, err := c.Table("t").ImageFor(hour).JudgeListing(hour); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestAnotherPartitionsWindowsExcuseNoStart(t *testing.T) {
 	const midnight = 1_799_366_400
-	c := withWindows(t, midnight, []int64{-daySeconds, 0})
-	applyLines(t, c, fmt.Sprintf(`commit {#4@0 runs {partition: "other" window: %d file(4, a, 1, a, z)}}`, midnight+5*hourSeconds))
-	filter := &tampv1.ListFilesRequest{Partition: new(""), MinWindow: new(int64(midnight + 5*hourSeconds))}
-	if _, err := c.Table("t").ImageFor(filter).JudgeListing(filter); err == nil {
-		t.Error("a listing of one partition may start inside its day")
-	}
-	applyLines(t, c, `alter_table {table: "t" id: 64 retention {window_seconds: 86400}}`)
-	if _, err := judgeStart(c, filter.GetMinWindow()); err == nil {
-		t.Error("a listing of all may start inside a declared day")
-	}
-}
-
-// twoZones has one tenant's day, which starts five hours before another's. It returns the start of that.
-func twoZones(t *testing.T) (*Catalog, int64) {
-	const midnight = 1_799_366_400
-	c := withWindows(t, midnight, []int64{0})
-	applyLines(t, c, fmt.Sprintf(`commit {#4@0 runs {partition: "other" window: %d file(4, a, 1, a, z)}}`, midnight+5*hourSeconds))
-	return c, midnight + 5*hourSeconds
-}
-
-func TestADeclaredWindowThatMayReachAStartIsNamed(t *testing.T) {
-	c, start := twoZones(t)
-	applyLines(t, c, `alter_table {table: "t" id: 64 retention {window_seconds: 86400}}`)
-	if doubt, err := judgeStart(c, start); doubt == "" || err != nil {
-		t.Errorf("got %q and %v", doubt, err)
-	}
-}
-
-// Its catalog is that of a table of hours with sparse partitions.
-func TestKnownBugOtherWindowsHideThatARangeStartsInsideOne(t *testing.T) {
-	var wrong error
-	if doubt, err := judgeStart(twoZones(t)); doubt == "" && err == nil {
-		wrong = errors.New("one tenant's day is left out in silence")
-	}
-	known.Bug(t, wrong)
-}
-
-// A windowGrid gives the start of a table's nth window.
-type windowGrid func(n int) int64
-
-func evenGrid(length, offset int64) windowGrid {
-	return func(n int) int64 { return 1_799_366_400 + offset + int64(n)*length }
-}
-
-func monthlyGrid(months int) windowGrid {
-	return func(n int) int64 { return time.Date(2010, time.Month(1+n*months), 1, 0, 0, 0, 0, time.UTC).Unix() }
-}
-
-func judgeStart(c *Catalog, start int64) (doubt string, err error) {
-	filter := &tampv1.ListFilesRequest{MinWindow: &start}
-	return c.Table("t").ImageFor(filter).JudgeListing(filter)
-}
-
-// eachSparseTable calls visit with tables that have some of a grid's first 12 windows, and the numbers of those.
-func eachSparseTable(t *testing.T, grid windowGrid, visit func(c *Catalog, numbers []int)) {
-	random := rand.New(rand.NewPCG(1, 2))
-	for range 60 {
-		numbers, windows := random.Perm(12)[:1+random.IntN(5)], []int64(nil)
-		for _, n := range numbers {
-			windows = append(windows, grid(n))
+	random := rand.New(rand.NewPCG(3, 4))
+	lengths := []int64{10, 420, hourSeconds, 6 * hourSeconds, daySeconds, weekSeconds, 30 * daySeconds}
+	refused, passed := 0, 0
+	for range 300 {
+		c, unit := addWindows(t, New(0, 1, nil), 0, nil), []int64{1, 1, 1000, 1_000_000}[random.IntN(4)]
+		var windows [][2]int64
+		longest := int64(0)
+		for partition := range 1 + random.IntN(3) {
+			length, zone := lengths[random.IntN(len(lengths))], random.Int64N(3)*hourSeconds
+			for _, n := range random.Perm(5)[:1+random.IntN(3)] {
+				start := midnight + zone + int64(n)*length
+				applyLines(t, c, fmt.Sprintf(`commit {#%d@0 runs {partition: "%d" window: %d file(%[1]d, a, 1, a, z)}}`, 2+len(windows), partition, start*unit))
+				windows, longest = append(windows, [2]int64{start, start + length}), max(longest, length)
+			}
 		}
-		visit(withWindows(t, 0, windows), numbers)
-	}
-}
-
-func TestNoStartInsideAnUndeclaredWindowPassesInSilence(t *testing.T) {
-	t.Parallel()
-	grids := []windowGrid{monthlyGrid(1), monthlyGrid(3), monthlyGrid(12)}
-	for _, length := range []int64{10, 420, hourSeconds, 6 * hourSeconds, daySeconds, 3 * daySeconds, weekSeconds, 30 * daySeconds} {
-		grids = append(grids, evenGrid(length, 0), evenGrid(length, 5*hourSeconds))
-	}
-	for i, grid := range grids {
-		eachSparseTable(t, grid, func(c *Catalog, numbers []int) {
-			for _, n := range numbers {
-				for _, start := range []int64{grid(n) + 1, (grid(n) + grid(n+1)) / 2, max(grid(n)+1, grid(n+1)-daySeconds), grid(n+1) - 1} {
-					if doubt, err := judgeStart(c, start); !strings.Contains(fmt.Sprint(doubt, err), fmt.Sprint(grid(n))) {
-						t.Fatalf("with windows %v of grid %d, a start %d s into window %d gives %q and %v", numbers, i, start-grid(n), n, doubt, err)
+		if random.IntN(2) == 0 {
+			declareLength(t, c, longest)
+		}
+		for _, around := range windows {
+			for _, start := range []int64{around[0], around[0] + 1, around[1] - 1, around[1]} {
+				doubt, err := judgeStart(c, start*unit)
+				if doubt != "" {
+					t.Fatalf("a new table only warns: %s", doubt)
+				} else if err != nil {
+					refused++
+					continue
+				}
+				passed++
+				for _, w := range windows {
+					if w[0] < start && start < w[1] {
+						t.Fatalf("a range from %d leaves out the window %v, among %v in units of 1/%d s", start, w, windows, unit)
 					}
 				}
 			}
-		})
+		}
+	}
+	if refused == 0 || passed == 0 {
+		t.Errorf("%d ranges were refused, and %d passed", refused, passed)
 	}
 }
 
-func TestNoStartOfAnHourIsRefusedHoweverFewHaveRows(t *testing.T) {
+func TestEveryWindowsStartPassesOnceTheLengthIsDeclared(t *testing.T) {
 	t.Parallel()
-	grid := evenGrid(hourSeconds, 0)
-	eachSparseTable(t, grid, func(c *Catalog, numbers []int) {
-		for n := range 24 {
+	for length, grid := range map[int64]windowGrid{
+		hourSeconds: evenGrid(hourSeconds, 0), daySeconds: evenGrid(daySeconds, 5*hourSeconds), weekSeconds: evenGrid(weekSeconds, 0),
+		31 * daySeconds: monthlyGrid(1), 92 * daySeconds: monthlyGrid(3), 366 * daySeconds: monthlyGrid(12),
+	} {
+		c := addWindows(t, New(0, 1, nil), 0, []int64{grid(0), grid(1), grid(3), grid(10)})
+		if _, err := judgeStart(c, grid(1)); err == nil || !strings.Contains(err.Error(), "--window-length") {
+			t.Errorf("with no length, got %v", err)
+		}
+		declareLength(t, c, length)
+		for n := range 14 {
 			if _, err := judgeStart(c, grid(n)); err != nil {
-				t.Fatalf("with the hours %v: %v", numbers, err)
+				t.Errorf("window %d of %d s: %v", n, length, err)
 			}
 		}
-	})
+	}
 }
 
-func TestTwoWindowsInARowLeaveNoDoubtOfTheOthersStarts(t *testing.T) {
+func TestTheCalendarAndCountersExcuseOnlyStartsThatCutNothing(t *testing.T) {
 	t.Parallel()
-	for _, length := range []int64{10, hourSeconds, 6 * hourSeconds, daySeconds, weekSeconds} {
-		grid := evenGrid(length, 0)
-		c := withWindows(t, 0, []int64{grid(0), grid(1), grid(20)})
-		for n := range 40 {
-			if doubt, err := judgeStart(c, grid(n)); doubt != "" || err != nil {
-				t.Errorf("the start of window %d, of %d s, gives %q and %v", n, length, doubt, err)
-			}
+	const midnight, hour, day = 1_799_366_400, hourSeconds, daySeconds
+	march, april := time.Date(2027, 3, 1, 0, 0, 0, 0, time.UTC).Unix(), time.Date(2027, 4, 1, 0, 0, 0, 0, time.UTC).Unix()
+	for name, test := range map[string]struct {
+		length, from int64
+		windows      []int64
+		start        int64
+		passes       bool
+	}{
+		"the first window":               {0, midnight, []int64{0, hour}, 0, true},
+		"a table's only day":             {0, midnight, []int64{0}, 12 * hour, false},
+		"a short day, and its next":      {day, midnight, []int64{5 * hour, 28 * hour}, 28 * hour, true},
+		"midnight in the next zone":      {day, midnight, []int64{5 * hour}, 28 * hour, false},
+		"a usual day, declared as long":  {25 * hour, midnight, []int64{5 * hour, 29 * hour}, 29 * hour, true},
+		"hours after a longer window":    {6 * hour, midnight, []int64{0, 3 * hour}, 3 * hour, false},
+		"a month whose clocks change":    {31 * day, 0, []int64{march - hour, april - 2*hour}, april - 2*hour, true},
+		"a month's end in the next zone": {31 * day, 0, []int64{march - hour}, april - 2*hour, false},
+		"counters":                       {0, 0, []int64{1, 2, 7}, 3, true},
+		"a gap in small numbers":         {0, 0, []int64{0, 3600}, 1800, false},
+		"windows that are only names":    {1, midnight, []int64{0}, 1, true},
+	} {
+		c := addWindows(t, New(0, 1, nil), test.from, test.windows)
+		if test.length != 0 {
+			declareLength(t, c, test.length)
+		}
+		if _, err := judgeStart(c, test.from+test.start); (err == nil) != test.passes {
+			t.Errorf("%s: got %v", name, err)
 		}
 	}
 }
 
-// Its catalog is that of a table of hours, which a listing from noon must leave out.
-func TestKnownBugARangeMayStartInsideAWindowWhoseLengthNothingShows(t *testing.T) {
-	const firstDay = 1_799_366_400
-	var wrong error
-	if _, err := judgeStart(withWindows(t, firstDay, []int64{0}), firstDay+daySeconds/2); err == nil {
-		wrong = errors.New("a listing from noon leaves out a table's only day")
+// The table is of level 4, so its listing only warns.
+func TestAReplacementFromInsideAWindowIsRefusedInAnOldTableToo(t *testing.T) {
+	const midnight = 1_799_366_400
+	for level, want := range map[uint32]int{wire.Level4: 2, wire.Level5: 1} {
+		c := withWindows(t, midnight, []int64{0})
+		applyOne(c, &wire.Command{Op: &wire.Command_CopyCluster{CopyCluster: &wire.ClusterRecord{Level: level}}})
+		applyLines(t, c, fmt.Sprintf(`commit {#3@0 runs {window: %d file(3, a, 1, a, z)} replace {table_id: 64 incarnation: 1 version: 1 cells {min_window: %[1]d}}}`, midnight+3*hourSeconds))
+		if runs := int(c.Table("t").Info().GetRuns()); runs != want {
+			t.Errorf("at level %d the table has %d runs, want %d", level, runs, want)
+		}
 	}
-	known.Bug(t, wrong)
 }
 
-func TestKnownBugDaysThatAreAllAWeekApartPassForWeeks(t *testing.T) {
-	const firstDay = 1_799_366_400
-	_, err := judgeStart(withWindows(t, firstDay, []int64{0, weekSeconds}), firstDay+daySeconds)
-	known.Bug(t, err)
-}
-
-// The hour's rows are in files that have the whole day's, and this reader does not say that it filters them.
-func TestKnownBugAfterAJoinAListingOfOneHourIsRefused(t *testing.T) {
-	const day = 1_799_366_400
-	c := New(0, 1, nil)
-	applyLines(t, c, `create_table {spec {name: "t" format: "f"}}`, fmt.Sprintf(
-		`import {table: "t" id: 64 joining {keys_decide_windows: true joined {seconds: 86400 before: %d}} runs {window: %d old(a)}}`, day+daySeconds, day+hourSeconds))
-	hour := &tampv1.ListFilesRequest{MinWindow: new(int64(day + hourSeconds)), MaxWindow: new(int64(day + hourSeconds))}
-	_, err := c.Table("t").ImageFor(hour).JudgeListing(hour)
-	if err != nil && !strings.Contains(err.Error(), "are joined in one cell") {
-		t.Fatal(err)
+func TestOnlyNewTablesAndClustersStartWithTheSafeDefaults(t *testing.T) {
+	for name, test := range map[string]struct {
+		level   uint32
+		cluster bool
+		request string
+		want    bool
+	}{
+		"a new table":                     {wire.Level5, false, `spec {name: "t" format: "f"}`, true},
+		"one during an upgrade":           {wire.Level4, false, `spec {name: "t" format: "f"}`, false},
+		"the restore of an old one":       {wire.Level5, false, `spec {name: "t" format: "f" restoring: "r"}`, false},
+		"the import of an old one":        {wire.Level5, false, `spec {name: "t" format: "f"} import_name: "i"`, false},
+		"the import of a new one":         {wire.Level5, false, `spec {name: "t" format: "f" safe_defaults: true} import_name: "i"`, true},
+		"a restore after the change-over": {wire.Level5, true, `spec {name: "t" format: "f" restoring: "r"}`, true},
+	} {
+		c := NewAtLevel(test.level, 0, 1, &tampv1.Settings{SafeDefaults: test.cluster})
+		applyLines(t, c, "create_table {"+test.request+"}")
+		if got := c.Table("t").Spec().GetSafeDefaults(); got != test.want {
+			t.Errorf("%s has the safe defaults: %t", name, got)
+		}
 	}
-	known.Bug(t, err)
+	for genesis, want := range map[*tampv1.Genesis]bool{
+		{Level: wire.Level5}: true, {Level: wire.Level4}: false,
+		{Level: wire.Level5, RestoredFrom: "latest"}: false, {Level: wire.Level5, ClonedFrom: &tampv1.Parent{}}: false,
+	} {
+		if got := FirstSettings(genesis).GetSafeDefaults(); got != want {
+			t.Errorf("a cluster from %v has the safe defaults: %t", genesis, got)
+		}
+	}
 }

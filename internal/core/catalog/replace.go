@@ -69,7 +69,41 @@ func (c *Catalog) judgeReplacement(t *Table, r *tampv1.Replacement, runs string)
 	if unsure {
 		return conflict("so many cells have been emptied since the read, or it is so old, that a write to these cannot be ruled out: read them again")
 	}
-	return nil
+	if c.Level() < wire.Level5 {
+		return nil
+	}
+	if err := t.checkRangeStart(r.GetCells()); err != nil {
+		return invalid("nothing was replaced, since %v", err)
+	}
+	return t.judgeRemovedRows(r, scan.rows, runs)
+}
+
+// judgeRemovedRows refuses a replacement that brings fewer rows than its cells have, unless its writer has agreed to that.
+// Suppose that a program reads 1,000 rows, corrects them, and dies when it has written 10. The guard is still good,
+// since nobody else has written to the cells, so only the count shows that 990 rows are about to be erased.
+func (t *Table) judgeRemovedRows(r *tampv1.Replacement, stored uint64, runs string) *wire.Outcome {
+	had, gets := stored, uint64(0)
+	if t.NewestWins() && r.RowsRead != nil {
+		had = r.GetRowsRead()
+	}
+	for run := range runstore.Each(runs) {
+		gets += rowsBesideTombstones(run)
+	}
+	if gets >= had || r.GetRemoveRows() {
+		return nil
+	}
+	reason := fmt.Sprintf("nothing was replaced, since the cells have %d rows and the replacement has %d: if rows are meant to go, set remove_rows", had, gets)
+	if t.NewestWins() && r.RowsRead == nil {
+		reason += ". If the others are only overwritten ones, give rows_read"
+	}
+	return invalid("%s", reason)
+}
+
+func rowsBesideTombstones(run *Run) (rows uint64) {
+	for f := range run.EachFile() {
+		rows += f.Rows - f.Tombstones
+	}
+	return rows
 }
 
 // mayMoveKeys finds two cells between which a replacement could move a key of a newest-wins table. The catalog sees no
@@ -113,6 +147,7 @@ func (v cellVersion) conflict() *wire.Outcome {
 type cellScan struct {
 	versions    []cellVersion
 	untidied    []cellVersion // By the runs that are dropped, and still stored.
+	rows        uint64        // Those of the live runs, but for tombstones.
 	runs, seeks int
 	whole       bool // It ended within its limits.
 }
@@ -123,6 +158,7 @@ func (t *Table) scanCells(cells *tampv1.Cells, maxRuns, maxSeeks int) (s cellSca
 	visit := func(run *Run) bool {
 		if t.Live(run) {
 			s.versions = noteVersion(s.versions, run.Cell, run.Facts().Written)
+			s.rows += rowsBesideTombstones(run)
 		} else {
 			s.untidied = noteVersion(s.untidied, run.Cell, run.Facts().Written)
 		}

@@ -55,7 +55,7 @@ func TestNoEntryPassesTheLimitWhateverWaits(t *testing.T) {
 }
 
 func commitRuns(lease *wire.Outcome, req *tampv1.CommitRequest) *wire.Command {
-	req.Token = lease.GetLease().GetToken()
+	req.Token, req.InputsHash = lease.GetLease().GetToken(), inputsHashOf(lease)
 	prefix, n := rules.Prefix(lease.GetRoot(), catalog.TableID(lease.GetTableId()), req.GetToken()), 0
 	for _, run := range req.GetRuns() {
 		for _, f := range run.GetFiles() {
@@ -165,7 +165,8 @@ func (l *lone) fillPartitions(t *testing.T, partitions int) {
 
 func (l *lone) replaceWindow(lease *wire.Outcome, window int64) *wire.Command {
 	return commitRuns(lease, &tampv1.CommitRequest{Replace: &tampv1.Replacement{
-		TableId: lease.GetTableId(), Incarnation: l.catalog.Incarnation(), Cells: &tampv1.Cells{MinWindow: &window, MaxWindow: &window},
+		RemoveRows: true,
+		TableId:    lease.GetTableId(), Incarnation: l.catalog.Incarnation(), Cells: &tampv1.Cells{MinWindow: &window, MaxWindow: &window},
 	}})
 }
 

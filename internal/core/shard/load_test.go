@@ -16,9 +16,14 @@ func beginIngest(table string) *wire.Command {
 	return &wire.Command{Op: &wire.Command_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: table}}}
 }
 
+// inputsHashOf is 0 for an ingest.
+func inputsHashOf(lease *wire.Outcome) uint64 {
+	return (&tampv1.Job{Inputs: catalog.Unpack(lease.GetPackedInputs(), lease.GetRoot(), catalog.TableID(lease.GetTableId()))}).InputsHash()
+}
+
 // resultOf has a run of one file for each count of rows.
 func resultOf(lease *wire.Outcome, rows ...uint64) *wire.Command {
-	req := &tampv1.CommitRequest{Token: lease.GetLease().GetToken()}
+	req := &tampv1.CommitRequest{Token: lease.GetLease().GetToken(), InputsHash: inputsHashOf(lease)}
 	for i, n := range rows {
 		path := rules.Prefix(lease.GetRoot(), catalog.TableID(lease.GetTableId()), req.GetToken()) + fmt.Sprint(i)
 		req.Runs = append(req.Runs, &tampv1.Run{Files: []*tampv1.File{{Path: path, Bytes: n, Rows: n}}})

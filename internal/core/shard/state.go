@@ -39,7 +39,7 @@ type State struct {
 
 // NewState returns the state before a shard's first entry.
 func NewState(genesis *tampv1.Genesis, shard uint32, store segment.Store) *State {
-	s := stateOf(catalog.NewAtLevel(genesis.GetLevel(), shard, rules.FirstIncarnation(genesis, shard), genesis.GetSettings()), store)
+	s := stateOf(catalog.NewAtLevel(genesis.GetLevel(), shard, rules.FirstIncarnation(genesis, shard), catalog.FirstSettings(genesis)), store)
 	if genesis.GetLevel() < wire.BaseLevel {
 		s.old = legacy.New(genesis, shard)
 		return s

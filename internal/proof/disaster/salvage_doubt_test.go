@@ -35,7 +35,7 @@ func TestASalvageUndoesNoErasure(t *testing.T) {
 		guard, none := filepath.Join(t.TempDir(), "guard"), filepath.Join(t.TempDir(), "none.json")
 		must(t, os.WriteFile(none, []byte("[]"), 0o600))
 		r.tamp("scan", "t", "--guard", guard)
-		r.tamp("put", "t", none, "--replace", guard)
+		r.tamp("put", "t", none, "--replace", guard, "--yes")
 	})
 	r.wantFailure("1 ingest could not be committed", "salvage")
 	r.wantValues("t")

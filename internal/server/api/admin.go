@@ -41,6 +41,9 @@ func (s *Service) CreateTable(ctx context.Context, req *tampv1.CreateTableReques
 	if published := req.GetSpec().GetIceberg(); published != nil && !s.storesLevel4() {
 		published.Strict = false // The spec is from another cluster, and a member of this one may not know the field.
 	}
+	if req.Spec.GetSafeDefaults() && !s.isAtLevel5() {
+		req.Spec.SafeDefaults = false // The same goes for this one. "tamp upgrade defaults" sets it again.
+	}
 	if err := s.checkRestorer(ctx, req.Spec); err != nil {
 		return nil, err
 	}
@@ -74,19 +77,14 @@ func (s *Service) AlterTable(ctx context.Context, req *tampv1.AlterTableRequest)
 	if err := cmp.Or(checkAll(req.Drop, true), checkAll(req.Merge, false), checkAll(req.Remove.GetIn(), false)); err != nil {
 		return nil, badRequest(err)
 	}
-	doubt, err := s.judgeRangeStart(ctx, req.Table, req.Drop, func() (bool, error) {
+	err = s.checkRangeStart(ctx, req.Table, req.Drop, func() (bool, error) {
 		now, err := s.GetTable(ctx, &tampv1.GetTableRequest{Table: req.Table})
 		return now.GetTable().GetRevision() > req.Revision, err
 	})
 	if err != nil {
 		return nil, err
 	}
-	table, err := s.alter(ctx, req, cmd)
-	if err == nil && doubt != "" {
-		table = proto.CloneOf(table)
-		table.Doubt = doubt
-	}
-	return table, err
+	return s.alter(ctx, req, cmd)
 }
 
 func (s *Service) alter(ctx context.Context, req *tampv1.AlterTableRequest, cmd *wire.Command) (*tampv1.Table, error) {

@@ -9,7 +9,6 @@ import (
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/core/door"
 	"github.com/quarrystone/tamp/internal/wire"
-	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // Log implements chores.Logger. No client can make this call.
@@ -29,13 +28,19 @@ func (s *Service) Settle(ctx context.Context, shard uint32) error {
 	return chores.Settle(ctx, s, shard)
 }
 
+// changedAllTheSame is the error of a call that has failed after it changed something, and that no repeat would mend. It has no
+// Refusal, which would tell the caller that nothing has changed, so clients report that the outcome is unknown.
+func changedAllTheSame(format string, args ...any) error {
+	return status.Errorf(codes.FailedPrecondition, format, args...)
+}
+
 // promise follows a change that no restore or takeover may undo. The call fails without it, and is safe to repeat.
 func (s *Service) promise(ctx context.Context, shard uint32, what string) error {
 	// The context of callers who revoke their own credential ends early.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), storeTimeout)
 	defer cancel()
 	if err := s.Settle(ctx, shard); status.Code(err) == codes.FailedPrecondition { // No repeat would help.
-		return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, what+" holds only in this cluster, because "+status.Convert(err).Message())
+		return changedAllTheSame("%s holds only in this cluster, because %s", what, status.Convert(err).Message())
 	} else if err != nil {
 		return status.Errorf(codes.Unavailable, "%s holds, but a takeover could undo it until the store has it; repeat it until it succeeds: %v", what, err)
 	}

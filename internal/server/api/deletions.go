@@ -11,7 +11,6 @@ import (
 	"unicode/utf8"
 
 	"github.com/cespare/xxhash/v2"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/pager"
@@ -27,19 +26,14 @@ func (s *Service) DeleteRows(ctx context.Context, req *tampv1.DeleteRowsRequest)
 	if err := cmp.Or(rules.CheckSize(req.SizeVT()), rules.CheckKnownFields(req), checkAll(req.Cells, false)); err != nil {
 		return nil, badRequest(err)
 	}
-	doubt, err := s.judgeRangeStart(ctx, req.Table, req.Cells, func() (bool, error) {
+	err := s.checkRangeStart(ctx, req.Table, req.Cells, func() (bool, error) {
 		earlier, err := s.earlierTry(ctx, req)
 		return earlier != nil, err
 	})
 	if err != nil {
 		return nil, err
 	}
-	deletion, err := s.deleteRows(ctx, req)
-	if err == nil && doubt != "" {
-		deletion = proto.CloneOf(deletion)
-		deletion.Doubt = doubt
-	}
-	return deletion, err
+	return s.deleteRows(ctx, req)
 }
 
 func (s *Service) deleteRows(ctx context.Context, req *tampv1.DeleteRowsRequest) (*tampv1.Deletion, error) {

@@ -101,7 +101,7 @@ func (s *Service) alterAndEndFolds(ctx context.Context, cmd *wire.Command) (*wir
 	outcome, err := s.command(ctx, cmd)
 	if outcome.GetRefusal() != nil {
 		if _, failure := setRule(had); failure != nil {
-			return nil, conflict("%s. The table's downsampling may now be off: look at it again", outcome.GetRefusal().GetReason())
+			return nil, changedAllTheSame("%s. The table's downsampling may now be off: look at it again", outcome.GetRefusal().GetReason())
 		}
 	}
 	return outcome, err

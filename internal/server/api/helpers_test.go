@@ -68,7 +68,7 @@ func ingest(t testing.TB, c tampv1.TampClient, table string, cells int, blob []b
 
 func resultOf(lease *tampv1.Lease) *tampv1.CommitRequest {
 	output := &tampv1.File{Path: lease.Prefix + "out", Bytes: 1000, Rows: uint64(len(lease.Job.Inputs)), MinKey: []byte("a"), MaxKey: []byte("z")}
-	return &tampv1.CommitRequest{Token: lease.Token, Runs: []*tampv1.Run{{Files: []*tampv1.File{output}}}}
+	return &tampv1.CommitRequest{Token: lease.Token, Runs: []*tampv1.Run{{Files: []*tampv1.File{output}}}, InputsHash: lease.Job.InputsHash()}
 }
 
 func drain[T any](stream interface{ Recv() (*T, error) }) (parts []*T, err error) {

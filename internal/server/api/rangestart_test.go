@@ -9,10 +9,19 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/predicate"
 	"github.com/quarrystone/tamp/internal/server/servertest"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 const someMidnight, anHour, aDay = 1_799_366_400, 3600, 24 * 3600
+
+// nodesOfLevel4 returns a cluster whose tables lack the safe defaults. Only one node has a replica.
+func nodesOfLevel4(t *testing.T, members int) (nodes []*servertest.Node) {
+	for range members {
+		nodes = append(nodes, servertest.StartNode(t))
+	}
+	return servertest.InitAtLevel(t, nodes, wire.Level4, 1, 1, longLeases)
+}
 
 // tableOfWindows gives each window a file. With a length, that has the bounds of rows from its first second to its last.
 func tableOfWindows(t *testing.T, n tampv1.TampClient, name string, length int64, windows ...int64) *tampv1.Table {
@@ -42,7 +51,7 @@ func addWindows(t *testing.T, n tampv1.TampClient, name, partition string, lengt
 }
 
 func TestRowsTimesTellTablesWithTheSameWindowsApart(t *testing.T) {
-	n := oneNode(t)
+	n := nodesOfLevel4(t, 1)[0]
 	for name, test := range map[string]struct {
 		windows            []int64
 		short, long, start int64
@@ -65,7 +74,7 @@ func TestRowsTimesTellTablesWithTheSameWindowsApart(t *testing.T) {
 }
 
 func TestRowsTimesAreAskedWhateverTheOtherWindowsAre(t *testing.T) {
-	n := oneNode(t)
+	n := nodesOfLevel4(t, 1)[0]
 	list := func(table *tampv1.Table, start int64) ([]*tampv1.Listing, error) {
 		return drain(must(n.ListFiles(t.Context(), &tampv1.ListFilesRequest{Table: table.Spec.Name, MinWindow: new(someMidnight + start)}))(t))
 	}
@@ -92,28 +101,38 @@ func TestRowsTimesAreAskedWhateverTheOtherWindowsAre(t *testing.T) {
 	wantCode(t, err, codes.InvalidArgument)
 }
 
-func TestARemovalOfRowsFromInsideAWindowIsRefused(t *testing.T) {
-	// One of the nodes has no replica.
-	for i, n := range servertest.Start(t, 2, 1, 1, longLeases) {
+func TestARemovalOfRowsThatMayStartInsideAWindowIsRefusedInAnOldTableToo(t *testing.T) {
+	for i, n := range nodesOfLevel4(t, 2) {
 		ctx, table := t.Context(), tableOfWindows(t, n, fmt.Sprint("t", i), 0, -aDay, 0, 6*anHour, 12*anHour)
-		remove := func(start int64) (doubts [2]string, errs [2]error) {
+		remove := func(start int64) (errs [2]error) {
 			cells := &tampv1.Cells{MinWindow: new(someMidnight + start)}
-			deletion, err := n.DeleteRows(ctx, &tampv1.DeleteRowsRequest{Table: table.Spec.Name, Id: table.Id, Request: uint64(start), Cells: cells, Keys: []*tampv1.KeyRange{{MinKey: []byte{1}}}})
-			doubts[0], errs[0] = deletion.GetDoubt(), err
-			dropped, err := n.AlterTable(ctx, &tampv1.AlterTableRequest{Table: table.Spec.Name, Id: table.Id, Revision: table.Revision, Drop: cells})
-			doubts[1], errs[1] = dropped.GetDoubt(), err
-			return doubts, errs
+			_, errs[0] = n.DeleteRows(ctx, &tampv1.DeleteRowsRequest{Table: table.Spec.Name, Id: table.Id, Request: uint64(start), Cells: cells, Keys: []*tampv1.KeyRange{{MinKey: []byte{1}}}})
+			_, errs[1] = n.AlterTable(ctx, &tampv1.AlterTableRequest{Table: table.Spec.Name, Id: table.Id, Revision: table.Revision, Drop: cells})
+			return errs
 		}
-		if doubts, errs := remove(anHour); errs != [2]error{} || doubts[0] == "" || doubts[1] == "" {
-			t.Errorf("a start that may be inside a window gives %q and %v", doubts, errs)
+		wantRefusal := func(start int64) {
+			t.Helper()
+			for _, err := range remove(start) {
+				wantCode(t, err, codes.InvalidArgument)
+			}
+			if now := must(n.GetTable(ctx, &tampv1.GetTableRequest{Table: table.Spec.Name}))(t).Table; now.Runs != 4 || now.LastDeletion != 0 {
+				t.Fatalf("a refused removal left %v", now)
+			}
 		}
-		// Only midnights are left, which look like days.
-		if _, errs := remove(anHour); errs != [2]error{} {
+		listing := must(listFiles(t, n, &tampv1.ListFilesRequest{Table: table.Spec.Name, MinWindow: new(int64(someMidnight + anHour))}))(t)
+		if listing[0].Doubt == "" {
+			t.Error("a reader of the old table is not warned")
+		}
+		wantRefusal(anHour)
+		length := &tampv1.Retention{WindowSeconds: 6 * anHour}
+		table = must(n.AlterTable(ctx, &tampv1.AlterTableRequest{Table: table.Spec.Name, Id: table.Id, Revision: table.Revision, Retention: length}))(t)
+		wantRefusal(2 * anHour)
+		if errs := remove(6 * anHour); errs != [2]error{} {
+			t.Errorf("a window's start gives %v", errs)
+		}
+		addWindows(t, n, table.Spec.Name, "late", 0, 5*anHour)
+		if errs := remove(6 * anHour); errs != [2]error{} {
 			t.Errorf("the retries give %v", errs)
 		}
-		table.Revision++
-		_, errs := remove(2 * anHour)
-		wantCode(t, errs[0], codes.InvalidArgument)
-		wantCode(t, errs[1], codes.InvalidArgument)
 	}
 }

@@ -23,6 +23,9 @@ func (s *Service) FinishUpgrade(ctx context.Context, _ *tampv1.FinishUpgradeRequ
 		return nil, err
 	}
 	level, err := upgrade.Finish(ctx, upgrading{s}, s.node.Placement().Current())
+	if errors.Is(err, upgrade.ErrPartlyStored) {
+		return nil, changedAllTheSame("%v", err)
+	}
 	if errors.Is(err, upgrade.ErrNotReady) {
 		return nil, refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, err.Error())
 	}

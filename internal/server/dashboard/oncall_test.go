@@ -212,7 +212,7 @@ func TestThePageShowsEachTablesAmplification(t *testing.T) {
 	lease, err := poll(t.Context(), n, "f")
 	check(t, err)
 	output := &tampv1.File{Path: lease.Prefix + "out", Bytes: 2 << 20, Rows: 4, MinKey: []byte("a"), MaxKey: []byte("z")}
-	verdict, err := n.Commit(t.Context(), &tampv1.CommitRequest{Token: lease.Token, Runs: []*tampv1.Run{{Files: []*tampv1.File{output}}}})
+	verdict, err := n.Commit(t.Context(), &tampv1.CommitRequest{Token: lease.Token, Runs: []*tampv1.Run{{Files: []*tampv1.File{output}}}, InputsHash: lease.Job.InputsHash()})
 	if verdict.GetKind() != tampv1.VerdictKind_VERDICT_KIND_COMMITTED {
 		t.Fatal(verdict, err)
 	}

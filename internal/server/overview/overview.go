@@ -40,7 +40,7 @@ func Join(genesis *tampv1.Genesis, placement *tampv1.Placement, members []*tampv
 	c.joinWorkers()
 	c.findUnserved()
 	c.joinBalancer()
-	c.Upgrade = upgrade.Describe(members, c.Shards)
+	c.Upgrade = cmp.Or(upgrade.Describe(members, c.Shards), upgrade.DescribeDefaults(members, c.Shards))
 	for _, m := range members {
 		c.Ready = c.Ready || m.Status.GetReady()
 		c.WorstTables = append(c.WorstTables, m.Status.GetDetail().GetWorstTables()...)

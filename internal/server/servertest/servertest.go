@@ -101,7 +101,13 @@ func Start(t testing.TB, members int, shards, replicas uint32, settings *tampv1.
 // Init makes such a cluster of nodes that are empty.
 func Init(t testing.TB, nodes []*Node, shards, replicas uint32, settings *tampv1.Settings) []*Node {
 	t.Helper()
-	genesis := &tampv1.Genesis{ClusterId: uint64(time.Now().UnixNano()), Incarnation: 1, Shards: shards, Replicas: replicas, Settings: settings, Level: wire.ReleaseLevel}
+	return InitAtLevel(t, nodes, wire.ReleaseLevel, shards, replicas, settings)
+}
+
+// InitAtLevel is Init for a cluster as an earlier release would have made it.
+func InitAtLevel(t testing.TB, nodes []*Node, level, shards, replicas uint32, settings *tampv1.Settings) []*Node {
+	t.Helper()
+	genesis := &tampv1.Genesis{ClusterId: uint64(time.Now().UnixNano()), Incarnation: 1, Shards: shards, Replicas: replicas, Settings: settings, Level: level}
 	for i := range nodes {
 		genesis.Members = append(genesis.Members, &tampv1.Member{Id: uint64(i + 1), Name: fmt.Sprint("n", i+1), Address: nodes[i].Address})
 	}

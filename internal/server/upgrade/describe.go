@@ -3,6 +3,7 @@ package upgrade
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/dustin/go-humanize/english"
 
@@ -41,4 +42,19 @@ func Describe(members []*tampv1.MemberStatus, shards []*tampv1.ShardStatus) stri
 		return fmt.Sprintf("serving at level %d, and any member may go back; level %d waits for %s", inForce, known, english.WordSeries(waitingFor, "and"))
 	}
 	return fmt.Sprintf(`serving at level %d, and any member may go back; every member knows level %d, so "tamp upgrade finish" can put it in force`, inForce, known)
+}
+
+// DescribeDefaults names the step that follows an upgrade to level 5. It returns "" once that is done, or while it cannot be.
+func DescribeDefaults(members []*tampv1.MemberStatus, shards []*tampv1.ShardStatus) string {
+	var newest *tampv1.Settings
+	for _, m := range members {
+		if settings := m.GetStatus().GetSettings(); m.GetStatus().GetReady() && settings.GetRevision() > newest.GetRevision() {
+			newest = settings
+		}
+	}
+	if newest == nil || newest.GetSafeDefaults() || !slices.ContainsFunc(shards, func(s *tampv1.ShardStatus) bool { return s.GetLevel() >= wire.Level5 }) {
+		return ""
+	}
+	return `the cluster and its older tables keep an earlier release's defaults, which let some doubtful calls pass; ` +
+		`see what would change with "tamp upgrade defaults --dry-run", and then run "tamp upgrade defaults"`
 }

@@ -34,6 +34,9 @@ import (
 // ErrNotReady means that a member is missing or too old. Finish has then raised no shard's level.
 var ErrNotReady = errors.New("the upgrade cannot finish yet")
 
+// ErrPartlyStored comes with ErrNotReady if some members may have stored the new level, and so cannot go back.
+var ErrPartlyStored = errors.New("others may have")
+
 // A Cluster is what Finish acts on.
 type Cluster interface {
 	// StoreLevel has a member raise its data folder to a level, unless it is there, and returns its levels.
@@ -61,8 +64,8 @@ func Finish(ctx context.Context, cluster Cluster, members []*tampv1.Member) (lev
 	}
 	for _, m := range members {
 		if _, err := cluster.StoreLevel(ctx, m.GetId(), level); err != nil {
-			return 0, fmt.Errorf("%w: %s did not store level %d, though others may have, so take no member back and try again: %w",
-				ErrNotReady, m.GetName(), level, err)
+			return 0, fmt.Errorf("%w: %s did not store level %d, though %w, so take no member back and try again: %w",
+				ErrNotReady, m.GetName(), level, ErrPartlyStored, err)
 		}
 	}
 	return level, cluster.RaiseShards(ctx, level)

@@ -75,7 +75,8 @@ func (t Table) Upload(lease *wire.Outcome, rows uint64) Upload {
 	copy(data, path)
 	t.options.Stores[lease.Lease.Store.GetEndpoint()].Edit(func(d Disk) { d[path] = data })
 	file := &tampv1.File{Path: path, Bytes: uint64(len(data)), Rows: rows, Checksum: new(checksumOf(data))}
-	result := rules.ResultOf(&tampv1.CommitRequest{Token: lease.Lease.Token, Runs: []*tampv1.Run{{Files: []*tampv1.File{file}}}})
+	job := &tampv1.Job{Inputs: catalog.Unpack(lease.PackedInputs, lease.Root, catalog.TableID(lease.TableId))} // An ingest has none, and so no hash.
+	result := rules.ResultOf(&tampv1.CommitRequest{Token: lease.Lease.Token, Runs: []*tampv1.Run{{Files: []*tampv1.File{file}}}, InputsHash: job.InputsHash()})
 	return Upload{
 		path, &wire.Command{Op: &wire.Command_Result{Result: result}},
 		&wire.Command{Op: &wire.Command_Release{Release: &tampv1.ReleaseRequest{Token: lease.Lease.Token}}},
