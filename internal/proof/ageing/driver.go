@@ -75,6 +75,8 @@ type Driver struct {
 	// A read of whole cells, which a later step replaces.
 	read     *tampv1.Replacement
 	readRows []Row
+	// The table has been told how long its windows are.
+	gaveLength bool
 }
 
 // A State is all that a driver knows of its table at one time.
@@ -105,6 +107,13 @@ func NewDriver(table Table, kind Kind, random *rand.Rand) *Driver {
 
 // Step does one thing. It fails only for a wrong answer, or if ctx ends, and the driver is then of no more use.
 func (d *Driver) Step(ctx context.Context) error {
+	if !d.Tied && !d.gaveLength {
+		// Scans start at any window, which needs the windows' length.
+		if err := d.alter(ctx, &tampv1.AlterTableRequest{Retention: &tampv1.Retention{WindowSeconds: Window}}); err != nil {
+			return err
+		}
+		d.gaveLength = true
+	}
 	steps := [...]struct {
 		weight int
 		do     func(context.Context) error

@@ -100,7 +100,7 @@ func (d *Driver) scan(ctx context.Context, q Query) (listing *tampv1.Listing, ro
 	case err != nil && d.Tied && !q.WholeCells:
 		return nil, nil, d.excuse("scans", err)
 	case err != nil:
-		return nil, nil, d.excuseRange(ctx, "scans", q, err, mayCut(q.Cells))
+		return nil, nil, d.excuse("scans", err, mayCut(q.Cells))
 	}
 	d.Counts["scans"]++
 	d.Counts["scanned rows"] += len(rows)
@@ -112,24 +112,6 @@ func (d *Driver) scan(ctx context.Context, q Query) (listing *tampv1.Listing, ro
 	}
 	d.model.expire(listing.Table.Retention)
 	return listing, rows, d.model.check(q.Choice, rows, d.downsampledBefore())
-}
-
-// excuseRange is excuse for a use of some cells. The manual promises to refuse a start inside a day to a table that shows
-// nothing but days: it declares no length, and up to the range's end those partitions have several windows, which are all midnights.
-func (d *Driver) excuseRange(ctx context.Context, step string, q Query, err error, causes ...string) error {
-	const day, cause = 24 * 60 * 60, "If windows are shorter than that"
-	if refusedFor(err, cause) && !d.Tied {
-		whole, _, err := d.scan(ctx, Query{Choice: Choice{Cells: &tampv1.Cells{Partition: q.Cells.Partition}}, Backup: q.Backup})
-		if err != nil {
-			return err
-		}
-		runs := slices.DeleteFunc(whole.GetRuns(), func(run *tampv1.Run) bool { return run.Window > q.Cells.GetMaxWindow() })
-		if whole.GetTable().GetRetention() == nil && slices.ContainsFunc(runs, func(run *tampv1.Run) bool { return run.Window != runs[0].Window }) &&
-			!slices.ContainsFunc(runs, func(run *tampv1.Run) bool { return run.Window%day != 0 }) {
-			causes = append(causes, cause)
-		}
-	}
-	return d.excuse(step, err, causes...)
 }
 
 func (d *Driver) scanSome(ctx context.Context) error {
@@ -172,7 +154,7 @@ func (d *Driver) drop(ctx context.Context) error {
 	if err == nil {
 		d.model.remove(func(e entry) bool { return dropped.has(e.Row) })
 	}
-	return d.excuseRange(ctx, "drops", Query{Choice: dropped}, err, mayCut(dropped.Cells))
+	return d.excuse("drops", err, mayCut(dropped.Cells))
 }
 
 // replace reads some cells in one step, and in a later one writes back all but one of their rows. The model loses only that one.
@@ -229,7 +211,7 @@ func (d *Driver) deleteRows(ctx context.Context) error {
 		d.model.doom(rows, request)
 		d.open = append(d.open, request)
 	}
-	return d.excuseRange(ctx, "deletions", Query{Choice: rows}, err, mayCut(rows.Cells), d.mayBeFolded(rows.Cells.GetMinWindow()))
+	return d.excuse("deletions", err, mayCut(rows.Cells), d.mayBeFolded(rows.Cells.GetMinWindow()))
 }
 
 func (d *Driver) cancelDeletion(ctx context.Context) error {

@@ -17,7 +17,7 @@ func TestAReplacementRemovesRowsOnlyWithYes(t *testing.T) {
 	r.wantFailure("add --yes", "put", "t", short, "--replace", guard)
 	r.wantRows("t", 2)
 	r.tamp("put", "t", short, "--replace", guard, "--yes")
-	if left := r.tamp("scan", "t", "--json"); left != first+"\n" {
+	if left := r.tamp("scan", "t", "--json"); left != first {
 		t.Errorf("the table has %q", left)
 	}
 }
@@ -29,6 +29,7 @@ func TestWhatAClusterOnCopiedDisksRefusesChangesNothing(t *testing.T) {
 	r.createCredential("leaked")
 	r.rehearse()
 	r.wantFailure("the data folders are copies", "table", "delete-rows", "t", "--min-key", "\x00", "--yes")
+	r.tamp("pause", "t", "--merging", "--deleting")
 	r.wantFailure("the data folders are copies", "export", "t")
 	time.Sleep(time.Second)
 	if table := r.table("t"); table.GetLastDeletion() != 0 || table.GetExported() {
