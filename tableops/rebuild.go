@@ -263,6 +263,9 @@ func (r *rebuild) mergeAndCommit(ctx context.Context, f format.Format, inputs []
 	how := tampv1.Rebuild_REBUILD_EXACT
 	if !hasSameRows(r.Old, file) {
 		how, r.Obstacle = tampv1.Rebuild_REBUILD_INEXACT, r.describeMismatch(file)
+		if r.mayRepeatRows(file) {
+			refusalOfInexact = "it has more rows than the file had, so some may be there twice"
+		}
 		if r.AcceptDataLoss && refusalOfInexact != "" {
 			r.Obstacle += ". The result was not taken, because " + refusalOfInexact
 		}
@@ -278,6 +281,13 @@ func (r *rebuild) mergeAndCommit(ctx context.Context, f format.Format, inputs []
 	}
 	r.New, r.Exact = file, how == tampv1.Rebuild_REBUILD_EXACT
 	return nil
+}
+
+// mayRepeatRows reports whether a result has rows too many in a table where nothing removes any. That happens if
+// an ancestor descends from another through a merge that the catalog has forgotten.
+func (r *rebuild) mayRepeatRows(file *tampv1.File) bool {
+	keepsAll := r.table.Spec.MergeRule == tampv1.MergeRule_MERGE_RULE_APPEND_ONLY && r.table.LastDeletion == 0 && r.table.Spec.Downsampling == nil
+	return keepsAll && file.GetRows() > r.Old.Rows
 }
 
 func (r *rebuild) describeMismatch(file *tampv1.File) string {

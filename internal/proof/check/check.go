@@ -78,6 +78,8 @@ func (r *Report) Err() error {
 
 // A Checker takes a history's events and then judges them. It is not safe for concurrent use.
 type Checker struct {
+	rebuilds []rebuild
+
 	settings    *tampv1.Settings
 	events      int
 	leases      map[token]*lease

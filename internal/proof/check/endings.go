@@ -20,7 +20,7 @@ func (c *Checker) resolveJobs() {
 		if l.kind != attempt || l.certain || len(l.inputs) == 0 {
 			continue
 		}
-		l.taken = min(l.taken, c.inputsTakenFrom(l), c.endedByRemovalFrom(l), l.endedByDeletionFrom())
+		l.taken = min(l.taken, c.inputsTakenFrom(l), c.endedByRemovalFrom(l), c.endedByRebuildFrom(l), l.endedByDeletionFrom())
 		if l.isPart() {
 			l.taken = min(l.taken, c.mergeGivenUpFrom(l))
 		}

@@ -154,6 +154,7 @@ func (c *Checker) addExchange(at stamp, client string, call *tampv1.Call, answer
 		}
 		if path := request.Commit.GetReplaces(); path != "" {
 			c.addReplacement(at, l, path)
+			c.noteRebuild(at, request.Commit)
 		}
 		l.add(use)
 	}

@@ -87,6 +87,9 @@ func (w *world) drawBuild(name string) build {
 
 // fileEnd returns how many of some sorted rows go into the next file. Equal keys stay together.
 func (u *upload) fileEnd(rows []*check.Row) int {
+	if u.oneFile {
+		return len(rows)
+	}
 	job, n := u.lease.GetJob(), 2+u.IntN(12)
 	if job != nil {
 		n = int(min(u.lease.GetTable().GetPolicy().GetTargetFileBytes()/rowBytes, uint64(len(rows))))

@@ -52,6 +52,8 @@ type plan struct {
 	ageing, downsampling bool
 	// If set, many outputs that commit were never stored.
 	losingOutputs bool
+	// If this is set, an operator rebuilds missing outputs, and says so of each result.
+	rebuilding tampv1.Rebuild
 	// If set, every job of one partition fails until the faults end. The other cells of its table must not wait for that.
 	failingPartition bool
 	fleet            fleet

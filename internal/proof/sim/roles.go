@@ -240,7 +240,7 @@ func (h *holder) finish(rows []*check.Row, drops *tampv1.Drops) {
 	u.put(func() {
 		h.commit(request, func(kind tampv1.VerdictKind) {
 			if (u.lost || u.damaged) && isCommitted(kind) && !h.weather.healed {
-				h.store.protectInputs(h.lease)
+				h.store.protectInputs(h.lease, u.paths)
 			}
 		})
 	})

@@ -59,8 +59,10 @@ type store struct {
 	rolledBackAt time.Duration
 	// lost holds outputs that were committed but never stored. They turn up when the faults end.
 	lost map[string]*object
-	// sole holds the inputs of those jobs, which are the only copy of their rows until then.
-	sole map[string]bool
+	// sole holds the inputs of those jobs, which are the only copy of their rows until then, with the jobs' outputs.
+	sole map[string][]string
+	// rebuilt holds the lost outputs for which a rebuild with the same rows has been sent.
+	rebuilt map[string]bool
 	// foreign are objects that Tamp did not name.
 	foreign []string
 	// imported holds the table of each object that was offered for import, and released those that may go.
@@ -88,7 +90,7 @@ func (o *object) size() uint64 { return uint64(len(o.rows)) * rowBytes }
 func (u *universe) addStore(address *tampv1.Store) *store {
 	s := &store{
 		universe: u, address: address, promises: newPromises(), heads: map[uint32]*link{}, written: map[*link]bool{}, had: map[string]bool{}, lapsed: map[backup.ID]bool{},
-		objects: map[string]*object{}, lost: map[string]*object{}, sole: map[string]bool{}, cameBack: map[string]bool{},
+		objects: map[string]*object{}, lost: map[string]*object{}, sole: map[string][]string{}, rebuilt: map[string]bool{}, cameBack: map[string]bool{},
 		imported: map[string]uint64{}, released: map[string]bool{}, own: map[string][]byte{}, inDoubt: map[string]bool{},
 	}
 	u.stores = append(u.stores, s)
@@ -148,10 +150,10 @@ func (w *world) startStore() {
 
 func (s *store) paths() []string { return slices.Sorted(maps.Keys(s.objects)) }
 
-func (s *store) protectInputs(lease *tampv1.Lease) {
+func (s *store) protectInputs(lease *tampv1.Lease, outputs []string) {
 	for _, run := range lease.GetJob().GetInputs() {
 		for _, f := range run.GetFiles() {
-			s.sole[f.GetPath()] = true
+			s.sole[f.GetPath()] = outputs
 		}
 	}
 }
@@ -202,7 +204,7 @@ func (w *world) remove(s *store, path string) {
 	if since, paused := w.pausedSince[uint64(name.Table)]; paused && s.roundBegan > since {
 		w.fail("%s is deleted by a round that began after its table's deleting was paused", path)
 	}
-	if s.sole[path] && !w.dropped[uint64(name.Table)] && !w.dropped[s.imported[path]] {
+	if s.isSole(path) && !w.dropped[uint64(name.Table)] && !w.dropped[s.imported[path]] {
 		w.fail("%s is deleted, although the output of the job that replaced it is missing or damaged", path)
 	}
 	w.recordAccess("collector", check.Access_ACCESS_DELETE, path, nil)
@@ -221,6 +223,8 @@ type upload struct {
 	objects []*object
 	// A lost upload never reaches the store. A damaged one does, at its right size.
 	lost, damaged bool
+	// A rebuild writes one file, however many rows it has.
+	oneFile bool
 }
 
 func (h *holder) newUpload() *upload { return &upload{holder: h} }

@@ -97,6 +97,9 @@ func (w *world) start() {
 	if w.plan.erasing && !w.plan.ageing {
 		w.startClient("eraser", startEraser)
 	}
+	if w.plan.rebuilding != tampv1.Rebuild_REBUILD_UNSPECIFIED {
+		w.startClient("rebuilder", startRebuilder)
+	}
 	if w.plan.replacing {
 		w.startClient("replacer", startReplacer)
 	}
