@@ -1,6 +1,7 @@
 package tableops_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/format/sstable"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/tableops"
 	"github.com/quarrystone/tamp/worker"
@@ -170,7 +172,7 @@ func TestAResultThatLacksRowsIsTakenOnlyWithConsent(t *testing.T) {
 func TestARebuildBringsNoDeletedRowBackUnasked(t *testing.T) {
 	table := newMergedTable(t, tampv1.MergeRule_MERGE_RULE_NEWEST_WINS, 0)
 	write(t, table, "a=1", "b=secret", "c=1")
-	must(startCluster().Client.DeleteRows(t.Context(), &tampv1.DeleteRowsRequest{Table: table, Keys: []*tampv1.KeyRange{{MinKey: []byte("b"), MaxKey: []byte("b")}}}))
+	deleteKey(t, table, "b")
 	lose(mergeAll(t, table)[0])
 	o := tableops.RebuildOptions{Table: table, AcceptDataLoss: true}
 	if got := must(startCluster().Rebuild(t.Context(), o))[0]; got.New != nil || !strings.Contains(got.Obstacle, "--undo-deletions") {
@@ -179,6 +181,22 @@ func TestARebuildBringsNoDeletedRowBackUnasked(t *testing.T) {
 	o.UndoDeletions = true
 	must(startCluster().Rebuild(t.Context(), o))
 	requireRows(t, table, "a=1", "b=secret", "c=1")
+}
+
+func TestKnownBugARebuildDoesNotRepeatADeletion(t *testing.T) {
+	table := newMergedTable(t, tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, 0)
+	write(t, table, "a=1", "b=1", "c=1")
+	deleteKey(t, table, "b")
+	lose(mergeAll(t, table)[0])
+	var wrong error
+	if got := must(startCluster().Rebuild(t.Context(), tableops.RebuildOptions{Table: table}))[0]; !got.Exact {
+		wrong = errors.New(got.Obstacle)
+	}
+	known.Bug(t, wrong)
+}
+
+func deleteKey(t *testing.T, table, key string) {
+	must(startCluster().Client.DeleteRows(t.Context(), &tampv1.DeleteRowsRequest{Table: table, Keys: []*tampv1.KeyRange{{MinKey: []byte(key), MaxKey: []byte(key)}}}))
 }
 
 func TestTheCatalogTakesNoRebuildThatDiffersFromItsRecord(t *testing.T) {

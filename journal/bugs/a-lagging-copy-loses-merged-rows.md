@@ -9,3 +9,4 @@ A replay of a lost ingest takes its place. Status names each table that lists a 
 [The design](../rebuilding-lost-outputs.md) has the options, the wrong guesses, the costs and what stays open.
 
 **Tests.** `TestASalvageRebuildsAnOutputThatALaggingCopyLacks` and `TestAReplayTakesThePlaceOfALostIngestAndHidesNoLaterWrite` run real processes. `tableops/rebuild_test.go` has generations, siblings, backups, Parquet and the refusals.
+In the simulator, `TestRebuilds` committed 1,353 rebuilds in 400 seeds, and the catalog refused 367 that lacked an ancestor. `TestARebuildThatIsNotComparedIsCaught` skips that comparison, and the checker reports the lost rows.

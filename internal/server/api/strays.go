@@ -42,7 +42,7 @@ func (s *Service) checkNoStrayInputs(ctx context.Context, req *tampv1.AlterTable
 	}
 	if len(strays) > 0 {
 		return conflict("%q is kept, because the store has %d earlier files of the table that Tamp no longer knows, and it may have been merged from those (they start with %q). "+
-			"Replace it with a sound copy, or force its removal", path, len(strays), strays[:min(len(strays), straysNamed)])
+			`They may be the last copy of its rows, so save those first: see "Rebuilding a file" in docs/data.md`, path, len(strays), strays[:min(len(strays), straysNamed)])
 	}
 	return nil
 }
