@@ -218,8 +218,7 @@ func (r *renewer) look(ctx context.Context, v view, at chain.Folder, length time
 		mu.Lock()
 		defer mu.Unlock()
 		if !final {
-			_, wrong := errors.AsType[wrongStore](judged)
-			listed, finding, final = paths, judged, judged == nil || wrong && isOwn
+			listed, finding, final = paths, judged, judged == nil || isOwn
 		}
 		return final
 	})
@@ -241,7 +240,7 @@ func (r *renewer) judge(ctx context.Context, before view, last chain.Name, reach
 	switch {
 	case err != nil:
 		return err
-	case v.GetTenure() != before.GetTenure(): // The shard may have sealed this store, or left it.
+	case v.GetStage() == chainstate.Sealed || !v.store.SameObjects(before.store):
 		return errNewTenure
 	case last == "" || v.Owns(string(last)):
 		return judgeOwnLink(before, last)

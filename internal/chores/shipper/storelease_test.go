@@ -29,10 +29,10 @@ func lists(c onebox.Table) (would bool) {
 	return would
 }
 
-// servesFor returns how long the table goes on being listed, up to a limit.
-func servesFor(c onebox.Table, limit time.Duration) time.Duration {
+// servesFor returns how long the table goes on being listed, up to a minute.
+func servesFor(c onebox.Table) time.Duration {
 	began := time.Now()
-	for lists(c) && time.Since(began) < limit {
+	for lists(c) && time.Since(began) < time.Minute {
 		time.Sleep(100 * time.Millisecond)
 	}
 	return time.Since(began)
@@ -204,7 +204,7 @@ func TestAnEmptyOrRolledBackStoreEndsTheLeaseAtOnce(t *testing.T) {
 			time.Sleep(time.Minute)
 			right := c.Store.Mount(wrong)
 			// Shard 0 looks every 5 s.
-			if served := servesFor(c, time.Minute); served > 6*time.Second {
+			if served := servesFor(c); served > 6*time.Second {
 				c.T.Errorf("it served for %v beside the wrong store", served)
 			}
 			wantNoService(empty, time.Minute)
@@ -225,7 +225,7 @@ func TestLeasesAndPinsStandStillWithoutTheStoreLease(t *testing.T) {
 		result, upload := c.BeginMerge(), c.Upload(c.Do(c.BeginIngest()), 1)
 		pin := c.Do(&wire.Command{Op: &wire.Command_Pin{Pin: &tampv1.PinRequest{Table: c.Name}}})
 		c.Store.Before(down)
-		servesFor(c, time.Minute)
+		servesFor(c)
 		// Entries that need no lease go on being logged, and a new leader takes over.
 		for i := range 3000 {
 			if time.Sleep(510 * time.Millisecond); i == 1000 {
@@ -268,7 +268,7 @@ func TestTheStoreLeaseEndsByWhicheverClockSaysSoFirst(t *testing.T) {
 			inCluster(t, options, func(c onebox.Table) {
 				c.Store.Before(down)
 				since.Store(new(clock()))
-				if served := servesFor(c, time.Minute); served > storeLease || served < storeLease/2 {
+				if served := servesFor(c); served > storeLease || served < storeLease/2 {
 					c.T.Errorf("it served for %v", served)
 				}
 			})
@@ -329,7 +329,7 @@ func TestAShorterLeaseCountsAtOnce(t *testing.T) {
 		setStoreLease(c, 2*time.Second)
 		time.Sleep(time.Second)
 		c.CutOff(true)
-		if served := servesFor(c, time.Minute); served > 2*time.Second {
+		if served := servesFor(c); served > 2*time.Second {
 			c.T.Errorf("it served for %v", served)
 		}
 	})
