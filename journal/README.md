@@ -130,6 +130,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Checking outputs](checking-outputs.md) | How is a damaged output noticed before its inputs are deleted? |
 | [Stamps](stamps.md) | How did a cluster know the store for its own, before the chain? |
 | [The chain](the-chain.md) | How does the store's own history decide who may delete? |
+| [The store lease](the-store-lease.md) | How is a cluster that is cut off kept from serving beside its successor? |
 | [What the chain costs](cost-of-the-chain.md) | Did it slow anything? |
 | [Clones and salvage](clones-and-salvage.md) | How is a cluster rehearsed on real files, and how does a loser get its acknowledged rows back? |
 | [From stamps to the chain](migrating-to-the-chain.md) | How does an upgraded cluster keep what only its store knew? |

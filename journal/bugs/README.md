@@ -674,3 +674,6 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 - [`--allow-missing` gave up files that were not lost, and their backups passed for complete](allow-missing-gave-up-too-much.md)
 - [A recovery did not pause deleting in dropped tables](a-recovery-did-not-pause-dropped-tables.md)
 - [What a recovery did not say](what-a-recovery-did-not-say.md)
+- [A cluster that was cut off served beside its successor](a-cut-off-cluster-served-beside-its-successor.md)
+- [Writes were acknowledged into a store that was known to be empty](writes-were-acknowledged-into-an-empty-store.md)
+- [A restore went on in a store that a running cluster had left](a-restore-went-on-in-a-store-that-a-running-cluster-had-left.md)
