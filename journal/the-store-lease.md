@@ -38,3 +38,7 @@ A replica serves only within 30 s of the start of a look that found the store to
 | An idle cluster | Two listings in 10 s, whatever its size |
 | The commit path | A reading of the clocks for each batch of commands and each entry. No request, entry or lock. |
 | A cold start | One listing for each replica, made beside the first look. |
+
+## What is left
+
+A shard that has never named a link needs no lease, so that a new or migrating cluster serves before it has reached its store. No restore can succeed such a shard, but the simulator found that an override from a copy of its disks can. Such a recovery now waits too, in case the original has since named a link. An original that never does goes on serving. `tamp init` checks the store, so that needs a cut in the cluster's first moments. Asking for a lease from birth was not tried.

@@ -2,16 +2,20 @@ package shipper_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/shipper"
+	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/core/outbox"
 	"github.com/quarrystone/tamp/internal/core/shard"
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -432,5 +436,31 @@ func TestALookInAStoreThatWasLeftGivesNoLeaseInTheNext(t *testing.T) {
 		c.Resume(behind)
 		time.Sleep(2 * time.Second)
 		wantNoService(c, time.Minute)
+	})
+}
+
+func TestKnownBugAClusterThatNeverReachedItsStoreServesBesideItsSuccessor(t *testing.T) {
+	store := onebox.NewStore()
+	store.Before(down)
+	inCluster(t, onebox.Options{Stores: map[string]*onebox.Store{onebox.Endpoint: store}}, func(c onebox.Table) {
+		c.CutOff(true)
+		copied := c.Image().Start(c.T).Table(c.Name)
+		state, err := chores.AskChain(c.T.Context(), copied, 0)
+		if err == nil {
+			_, err = chores.LogChain(c.T.Context(), copied, 0, &wire.ChainStep{Tenure: state.GetTenure(), Step: &wire.ChainStep_Enter{Enter: chainstate.AwaitingTakeover}})
+		}
+		if store.Before(nil); err != nil {
+			c.T.Fatal(err)
+		}
+		began := time.Now()
+		if copied.TakeOver(&tampv1.TakeoverRequest{}); time.Since(began) < storeLease {
+			c.T.Errorf("the takeover waited only %v", time.Since(began))
+		}
+		copied.Ingest(1)
+		var wrong error
+		if lists(c) {
+			wrong = errors.New("the original lists its table without the successor's file")
+		}
+		known.Bug(c.T, wrong)
 	})
 }

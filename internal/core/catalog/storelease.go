@@ -13,10 +13,10 @@ import (
 
 // StoreLeaseLength returns how long a look at the store lets a replica serve. It is 0 if the replica needs no lease:
 //   - the lease is off, or the level is too low for it;
-//   - the shard has never named a link, so that no recovery can go on from it;
+//   - the shard has never named a link, so that no restore can go on from it;
 //   - its phase refuses every call already, with a better reason.
 func (c *Catalog) StoreLeaseLength() time.Duration {
-	if c.chain.GetNamed() == 0 || c.Level() < wire.Level5 || !c.chain.MayRead() {
+	if c.chain.GetNamed() == 0 && !c.chain.AwaitsPredecessor() || c.Level() < wire.Level5 || !c.chain.MayRead() {
 		return 0
 	}
 	return c.chain.LeaseLength(c.Settings())
@@ -55,8 +55,9 @@ func (c *Catalog) followStoreLease(old *tampv1.Settings) {
 
 // awaitPredecessor is part of a takeover, and is given the settings of the history that it goes on from. A clone starts a
 // chain of its own, and so has nobody to wait for. Nor does a restore wait if its operator has turned the lease off.
-func (c *Catalog) awaitPredecessor(history *tampv1.Settings) {
-	if c.Level() >= wire.Level5 && c.chain.LastNamed() != "" && chainstate.LeaseMs(c.Settings()) != 0 {
+func (c *Catalog) awaitPredecessor(history *tampv1.Settings, restoring bool) {
+	startsAChain := restoring && c.chain.LastNamed() == ""
+	if c.Level() >= wire.Level5 && !startsAChain && chainstate.LeaseMs(c.Settings()) != 0 {
 		c.chain = c.chain.AwaitPredecessor(chainstate.LeaseMs(history))
 	}
 }

@@ -114,7 +114,7 @@ func (c *Catalog) takeOver(id uint64, req *wire.Takeover) *wire.Outcome {
 	c.setCluster(record)
 
 	c.chain = c.chain.In(req.GetChain(), nil).PassOver(req.GetPassedOver())
-	c.awaitPredecessor(req.GetRecord().GetSettings())
+	c.awaitPredecessor(req.GetRecord().GetSettings(), restoring)
 	c.beginEpoch(id)
 	c.tagsAtRecovery()
 	c.dropPieces()
