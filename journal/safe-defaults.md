@@ -40,7 +40,7 @@ The command marks the tables first, then the cluster, and then lists the tables 
 
 - **Switch at `upgrade finish`.** It needs no second command, but stops readers at a moment that operators choose for other reasons, and there is no dry run.
 - **Only the cluster's mark, with new tables told by their ids.** Changing over would be one log entry. But listings work on an immutable image of a table, and the Iceberg catalog on its description, so each would need the cluster's state too. An exported table would lose its mark.
-- **One command that marks all of a shard's tables.** It would hold up the shard's loop for every sleeping table. Ordinary alterations, 256 at a time, are batched by the log as it is.
+- **One command that marks all of a shard's tables.** It would hold up the shard's loop for every sleeping table. Ordinary alterations, 256 at a time, are batched by the log as it is. In one run, 100,000 empty tables that the fifth release had made took 6.7 s, and the dry run 0.7 s, on one node with four busy cores and its data in memory.
 
 ## What is left
 
