@@ -242,7 +242,8 @@ func TestNothingThatBefallsAParentCostsItsCloneAFileUntilAnOperatorEndsIt(t *tes
 	r.turnOver()
 	r.wantDeleting(moved)
 	clone.wantRows(table, 3)
-	clone.tamp(moved.move("--allow-missing")...) // The copy lacks its backup.
+	moved.put(r.store.contents("tamp-clone-")) // The copy may lack its backup.
+	clone.tamp(moved.move()...)
 	clone.wantRows(table, 3)
 
 	r.wantFailure("they lose rows", "backup", "delete", id)

@@ -110,12 +110,15 @@ func TestAllowingMissingFilesGivesUpOnlyThose(t *testing.T) {
 	id, held := r.tamp("backup", "create"), r.liveFiles("t1")
 	other := r.store.copy()
 	other.remove(slices.Concat(r.liveFiles("t0"), other.paths("tamp/chain/"))...)
-	r.tamp(other.move("--allow-missing")...)
+	links := r.store.contents("tamp/chain/")
+	r.wantFailure("still has", other.move("--allow-missing")...)
+	r.store.down.Store(true)
+	r.tamp(other.move("--allow-missing", "--old-store-gone")...)
 	r.merge("t1")
 	r.wantDeleting(other)
 	// The backup held its files meanwhile, and is whole once its links are copied too.
 	other.wantFiles(held)
-	other.put(r.store.contents("tamp/chain/"))
+	other.put(links)
 	r.wantRows("t1", 2, "--backup", id)
 }
 
