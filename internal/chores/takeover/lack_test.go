@@ -180,9 +180,16 @@ func TestARestoreToAPastStateNeedsOnlyThatStatesFiles(t *testing.T) {
 				time.Sleep(aMoment)
 				lose(e.old, output)
 
+				check := func() error {
+					settings := &tampv1.Settings{Root: "tamp", Store: e.Genesis.GetSettings().GetStore()}
+					_, err := e.Operator().CheckRestore(e.T.Context(), &tampv1.CheckRestoreRequest{Settings: settings, From: point})
+					return err
+				}
 				putBack := lose(e.old, inputs[0])
 				wantRefusal(e.T, e.restore(point), inputs[0])
+				wantRefusal(e.T, check(), inputs[0])
 				putBack()
+				must(e.T, check())
 				must(e.T, e.restore(point))
 				e.wantTables(saved)
 				time.Sleep(aMoment)
