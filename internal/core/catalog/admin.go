@@ -196,7 +196,7 @@ func (c *Catalog) reincarnate(req *wire.Reincarnate) *wire.Outcome {
 	c.incarnations = append(slices.Clip(c.incarnations), req.GetIncarnation())
 	c.changeEachTable(func(t *Table) {
 		t.incarnation = req.GetIncarnation()
-		t.deletingPaused = !t.dropped || c.pausesDropped(t) || c.pausesDropped(t)
+		t.deletingPaused = !t.dropped || c.pausesDropped(t)
 		c.pauseAgeing(t)
 		t.revision++
 	})

@@ -286,5 +286,6 @@ func (r *run) resumeDeleting(ctx context.Context) error {
 			err = errors.Join(err, r.alter(ctx, &tampv1.AlterTableRequest{Table: t.GetSpec().GetName(), DeletingPaused: new(false), ResumeDeletions: t.GetDeletionsPaused()}))
 		}
 	}
-	return err
+	_, droppedErr := r.operator.ResumeDropped(ctx, "")
+	return errors.Join(err, droppedErr)
 }
