@@ -4,10 +4,12 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/quarrystone/tamp/internal/proof/known"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-func TestRemovingALostFileNamesTheDeletedInputsThatARollbackBroughtBack(t *testing.T) {
+// rollBackAMerge leaves table "t" with an output that is missing, in a store that has its deleted inputs again.
+func rollBackAMerge(t *testing.T) (_ *rig, inputs []string) {
 	r := start(t, oneNode)
 	r.write(r.createTable("t"), 1, 2)
 	r.awaitShipped()
@@ -23,6 +25,20 @@ func TestRemovingALostFileNamesTheDeletedInputsThatARollbackBroughtBack(t *testi
 	r.returnTo(disks)
 	r.awaitTrouble("lacks files")
 	r.tamp(takeover("--allow-missing")...)
+	return r, inputs
+}
+
+func TestKnownBugARebuildDoesNotUseInputsThatARollbackBroughtBack(t *testing.T) {
+	r, _ := rollBackAMerge(t)
+	_, err := r.run("", "table", "rebuild", "t")
+	if err != nil {
+		r.wantError(err, "still lacks 1 file")
+	}
+	known.Bug(t, err)
+}
+
+func TestRemovingALostFileNamesTheDeletedInputsThatARollbackBroughtBack(t *testing.T) {
+	r, inputs := rollBackAMerge(t)
 	lost := r.liveFiles("t")[0]
 	r.wantFailure(slices.Min(inputs), "table", "remove-file", "t", lost, "--yes")
 	_, err := r.client().AlterTable(r.ctx, &tampv1.AlterTableRequest{Table: "t", Remove: &tampv1.FileRemoval{Path: lost}})
