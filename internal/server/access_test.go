@@ -172,7 +172,7 @@ func TestEveryCallWithEveryRole(t *testing.T) {
 
 // What an admin who is limited to some tables may do, by the kind of call. Every other call is denied.
 const (
-	ownTables = "BeginIngest FindObject Pin ListFiles PruneFiles GetTable GetSchema BeginEdition ClaimKey DeclareSchema CreateTable AlterTable DropTable DeleteRows ListDeletions CancelDeletion CancelJob SubmitJob ListJobs ListUnneeded Status Overview ListTables Poll CheckOutputs " +
+	ownTables = "BeginIngest FindObject TraceFile Pin ListFiles PruneFiles GetTable GetSchema BeginEdition ClaimKey DeclareSchema CreateTable AlterTable DropTable DeleteRows ListDeletions CancelDeletion CancelJob SubmitJob ListJobs ListUnneeded Status Overview ListTables Poll CheckOutputs " +
 		"begin_ingest pin poll"
 	ownLeases = "Session Batch Renew Commit Release renew commit release decline"
 	noTables  = "ListAddresses"

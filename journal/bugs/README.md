@@ -2,6 +2,7 @@
 
 One file for each. Models found them all. [The README](../../docs/known-issues.md) lists those that are open.
 
+- [A restore from a lagging copy lost merged rows](a-lagging-copy-loses-merged-rows.md)
 - [An abandoned upload destroyed a committed file](an-abandoned-upload-destroyed-a-file.md)
 - [Sound files on Garage were called damaged](sound-files-on-garage-were-called-damaged.md)
 - [Init said "ready" after its check of the store had failed](init-said-ready-after-a-failed-check.md)
