@@ -265,9 +265,6 @@ func (r *Replica) receiveSeatReply(p *peer, m *wire.SeatReply) {
 	if h.tenure != wire.Tenure_TENURE_ARRIVING || !current || len(m.GetStanding().GetGenerations()) != len(r.generations) {
 		return
 	}
-	if m.GetGranted() == h.request && m.GetStanding().GetGenerations()[r.self].GetHolder() != r.cfg.ID {
-		return // An earlier release has granted another seat.
-	}
 	h.replies[p.member] = m
 	seat := r.placed(r.seat)
 	if r.copying != nil || m.GetGranted() != h.request && (seat.GetHolder() != r.cfg.ID || !slices.Contains(seat.GetFormer(), p.member)) {
