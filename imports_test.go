@@ -35,6 +35,7 @@ var core = map[string][]string{
 	"internal/core/chainstate": {},
 	"internal/core/outbox":     {"internal/core/segment", "internal/core/intact", "internal/core/catalog"},
 	"internal/core/catalog":    {"internal/core/predicate", "internal/core/pager", "internal/core/segment", "internal/core/intact", "internal/core/prefetch", "internal/core/flatmap", "internal/core/runstore", "internal/core/rules", "internal/core/hashtrie", "internal/core/queue", "internal/core/garbage", "internal/core/fileset", "internal/core/cluster", "internal/core/chainstate"},
+	"internal/core/oldstate":   {"internal/core/catalog"},
 	"internal/core/dispatch":   {"internal/core/prefetch", "internal/core/rules", "internal/core/runstore", "internal/core/catalog"},
 	"internal/core/batcher":    {"internal/core/rules", "internal/core/catalog"},
 	"internal/core/balance":    {},
@@ -45,7 +46,7 @@ var core = map[string][]string{
 	"internal/core/placement":  {},
 	"internal/core/recovery":   {},
 	"internal/core/replica":    {"internal/core/segment", "internal/core/intact", "internal/core/recovery"},
-	"internal/core/shard":      {"internal/core/pager", "internal/core/segment", "internal/core/chainstate", "internal/core/outbox", "internal/core/rules", "internal/core/catalog", "internal/legacy", "internal/core/dispatch", "internal/core/batcher", "internal/core/replica", "internal/core/recovery", "internal/core/histogram", "internal/core/idset"},
+	"internal/core/shard":      {"internal/core/pager", "internal/core/segment", "internal/core/chainstate", "internal/core/outbox", "internal/core/rules", "internal/core/catalog", "internal/core/oldstate", "internal/core/dispatch", "internal/core/batcher", "internal/core/replica", "internal/core/recovery", "internal/core/histogram", "internal/core/idset"},
 	"internal/core/door":       {"internal/core/prefetch", "internal/core/rules", "internal/core/pace", "internal/core/catalog", "internal/core/histogram", "internal/core/recovery"},
 }
 
@@ -170,6 +171,8 @@ func TestPackagesLinkOnlyWhatTheyNeed(t *testing.T) {
 	for pkg, forbidden := range map[string][]string{
 		"./client": heavy,
 		"./worker": heavy,
+		// The frozen catalogs are plugged in from outside.
+		"./internal/core/...": {module + "internal/legacy"},
 		// The coordinator never opens a data file.
 		"./internal/server": {module + "format", module + "worker"},
 		"./cmd/tamp":        {module + "internal/proof"},

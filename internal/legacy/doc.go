@@ -9,4 +9,5 @@
 //
 // No cluster serves under these rules. A State replays a shard's old log, and is converted at the first entry of
 // level 3. Load takes an old backup the same way. convert.go is the one file here that follows the live formats.
+// The core does not import this package: a shard is given an Opener.
 package legacy

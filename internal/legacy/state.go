@@ -44,8 +44,8 @@ func IsSnapshot(r *bufio.Reader) bool {
 	return len(version) == 1 && (version[0] == level0.SnapshotVersion || version[0] == level2.SnapshotVersion)
 }
 
-// IsEntry reports whether an entry is of a level below 3.
-func IsEntry(data []byte) bool { return old.EntryLevel(data) <= old.Level2 }
+// Takes reports whether an entry is of a level below 3.
+func (*State) Takes(data []byte) bool { return old.EntryLevel(data) <= old.Level2 }
 
 // Decode reads a snapshot that has passed IsSnapshot.
 func Decode(r *bufio.Reader) (*State, error) {
@@ -57,7 +57,7 @@ func Decode(r *bufio.Reader) (*State, error) {
 	return &State{second: second}, err
 }
 
-// Replay applies an entry that has passed IsEntry. The state is of no use after an error.
+// Replay applies an entry that has passed Takes. The state is of no use after an error.
 func (s *State) Replay(data []byte) error {
 	if old.EntryLevel(data) == 0 {
 		if s.first == nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/replica"
 	"github.com/quarrystone/tamp/internal/core/segment"
 	"github.com/quarrystone/tamp/internal/core/shard"
+	"github.com/quarrystone/tamp/internal/legacy"
 	"github.com/quarrystone/tamp/internal/node/logstore"
 	"github.com/quarrystone/tamp/internal/wire"
 )
@@ -67,7 +68,7 @@ func (h *shardHost) loadSnapshot(boot *replica.Boot) (err error) {
 }
 
 func (h *shardHost) decode(r io.Reader) (any, error) {
-	return shard.Decode(stoppableReader{h.node.ctx, r}, h.segments)
+	return shard.Decode(stoppableReader{h.node.ctx, r}, h.segments, legacy.Opener{})
 }
 
 func (h *shardHost) noteState(state *wire.DiskState) {

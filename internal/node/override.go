@@ -13,6 +13,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/shard"
+	"github.com/quarrystone/tamp/internal/legacy"
 	"github.com/quarrystone/tamp/internal/node/logstore"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -163,7 +164,7 @@ func (h *shardHost) decodeWithTail(from io.Reader) (any, error) {
 	if err := (protodelim.UnmarshalOptions{MaxSize: -1}).UnmarshalFrom(r, tail); err != nil {
 		return nil, err
 	}
-	state, err := shard.Decode(r, h.segments)
+	state, err := shard.Decode(r, h.segments, legacy.Opener{})
 	if err != nil {
 		return nil, err
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/replica"
 	"github.com/quarrystone/tamp/internal/core/segment"
 	"github.com/quarrystone/tamp/internal/core/shard"
+	"github.com/quarrystone/tamp/internal/legacy"
 	"github.com/quarrystone/tamp/internal/node/logstore"
 	"github.com/quarrystone/tamp/internal/segstore"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -121,7 +122,7 @@ func (h *shardHost) start(boot replica.Boot) {
 	h.unvouched.Store(boot.State != nil && boot.State.Origin != wire.Origin_ORIGIN_INIT && !recovery.Intact(boot.State, boot.Marker))
 	h.given = h.placement.Load()
 	h.shard = shard.New(n.now(), shard.Config{
-		Genesis:   h.member.genesis,
+		OldLevels: legacy.Opener{}, Genesis: h.member.genesis,
 		Placement: h.given,
 		Shard:     h.id,
 		Replica:   replica.Config{ID: h.member.id, Name: h.member.name, Seed: rand.Uint64(), SnapshotFloor: n.cfg.SnapshotFloor},

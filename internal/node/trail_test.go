@@ -15,6 +15,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/segment"
 	"github.com/quarrystone/tamp/internal/core/shard"
+	"github.com/quarrystone/tamp/internal/legacy"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -56,7 +57,7 @@ func (c *testCluster) checkTrail(n *testNode) {
 	c.check(n)
 	h, err := n.hosting(0)
 	must(c.t, err)
-	state := shard.NewState(c.genesis, 0, segment.NewMemory())
+	state := shard.NewState(c.genesis, 0, segment.NewMemory(), legacy.Opener{})
 	replay := func(part *wire.Unshipped) error {
 		for _, entry := range part.GetEntries() {
 			if _, err := state.Replay(entry); err != nil {

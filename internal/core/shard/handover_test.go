@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/placement"
 	"github.com/quarrystone/tamp/internal/core/replica"
+	"github.com/quarrystone/tamp/internal/legacy"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -27,7 +28,7 @@ func newTrio() *trio {
 	genesis := &tampv1.Genesis{Members: []*tampv1.Member{{Id: 1}, {Id: 2}, {Id: 3}, {Id: 4}}, Shards: 4, Replicas: 3}
 	for i := range g {
 		id := uint64(i + 1)
-		cfg := Config{Genesis: genesis, Placement: placement.Initial(genesis), Replica: replica.Config{ID: id, Seed: id}}
+		cfg := Config{OldLevels: legacy.Opener{}, Genesis: genesis, Placement: placement.Initial(genesis), Replica: replica.Config{ID: id, Seed: id}}
 		g[i] = &trioMember{trio: g}
 		g[i].Shard = New(0, cfg, replica.Boot{State: replica.Birth().State}, g[i])
 	}

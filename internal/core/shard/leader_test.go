@@ -9,6 +9,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/replica"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/segment"
+	"github.com/quarrystone/tamp/internal/legacy"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -44,7 +45,7 @@ func (l *lone) Report(_ uint64, r *wire.Report) {
 func loneAt(level uint32) *lone {
 	l := &lone{outcomes: map[uint64]*wire.Outcome{}}
 	genesis := &tampv1.Genesis{Members: []*tampv1.Member{{Id: 1}}, Shards: 1, Replicas: 1, Level: level, Settings: &tampv1.Settings{LeaseMs: 1000}}
-	l.Shard = New(0, Config{Genesis: genesis, Placement: placement.Initial(genesis), Replica: replica.Config{ID: 1, Seed: 1}}, replica.Boot{State: replica.Birth().State}, l)
+	l.Shard = New(0, Config{OldLevels: legacy.Opener{}, Genesis: genesis, Placement: placement.Initial(genesis), Replica: replica.Config{ID: 1, Seed: 1}}, replica.Boot{State: replica.Birth().State}, l)
 	for l.leader == nil {
 		l.sync(replica.TickInterval)
 	}

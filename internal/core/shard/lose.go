@@ -14,7 +14,7 @@ func (s *Shard) applyOrLose(change func()) bool {
 		return true
 	}
 	s.lostTo, s.paging.lastSite = err, site
-	s.State, s.agreement = NewState(s.cfg.Genesis, s.cfg.Shard, s.env.Segments()), agreement{appliedAt: s.now}
+	s.State, s.agreement = NewState(s.cfg.Genesis, s.cfg.Shard, s.env.Segments(), s.cfg.OldLevels), agreement{appliedAt: s.now}
 	s.forgetLead()
 	s.replica.LoseState()
 	return false

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/segment"
+	"github.com/quarrystone/tamp/internal/legacy"
 	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 )
@@ -29,7 +30,7 @@ func TestAReplicaThatDiffersFromAMajorityNeitherLeadsNorAnswers(t *testing.T) {
 	// A restart has mended it.
 	var saved bytes.Buffer
 	_, _ = follower.catalog.Freeze().WriteTo(&saved)
-	mended, err := Decode(&saved, segment.NewMemory())
+	mended, err := Decode(&saved, segment.NewMemory(), legacy.Opener{})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -23,6 +23,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/histogram"
+	"github.com/quarrystone/tamp/internal/core/oldstate"
 	"github.com/quarrystone/tamp/internal/core/outbox"
 	"github.com/quarrystone/tamp/internal/core/replica"
 	"github.com/quarrystone/tamp/internal/core/segment"
@@ -37,6 +38,8 @@ type Config struct {
 	Placement *tampv1.Placement
 	Shard     uint32
 	Replica   replica.Config
+	// OldLevels opens the state of a shard whose genesis is below level 3.
+	OldLevels oldstate.Opener
 }
 
 // Env is the outside world. No call blocks or calls back.
@@ -293,7 +296,7 @@ func (m machine) Freeze() io.WriterTo {
 
 func (m machine) Restore(decoded any) {
 	if decoded == nil {
-		decoded = NewState(m.cfg.Genesis, m.cfg.Shard, m.env.Segments())
+		decoded = NewState(m.cfg.Genesis, m.cfg.Shard, m.env.Segments(), m.cfg.OldLevels)
 	}
 	m.State = decoded.(*State)
 	m.outbox.Reset(m.catalog)

@@ -9,17 +9,17 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/dispatch"
+	"github.com/quarrystone/tamp/internal/core/oldstate"
 	"github.com/quarrystone/tamp/internal/core/outbox"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/segment"
-	"github.com/quarrystone/tamp/internal/legacy"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // A State is what a shard's log makes, and what a snapshot replaces.
 //
-// Each entry says its level. Those below level 3 replay in package legacy, and the first one of level 3 converts the
+// Each entry says its level. Those below level 3 replay in an oldstate.State, and the first one of level 3 converts the
 // result. Replicas may start from different snapshots, but all convert the same state, since they do so at the same entry.
 type State struct {
 	catalog    *catalog.Catalog
@@ -27,7 +27,7 @@ type State struct {
 	store      segment.Store
 	cleaner    cleaner
 	// Nil once the level has risen. Until then this is the state, and catalog only a converted copy for status and reads.
-	old *legacy.State
+	old oldstate.State
 	// Whether the copy was ever made, and whether it is current.
 	copied, current bool
 	// The level has risen since the last snapshot, so a restart would convert all of it again.
@@ -38,10 +38,10 @@ type State struct {
 }
 
 // NewState returns the state before a shard's first entry.
-func NewState(genesis *tampv1.Genesis, shard uint32, store segment.Store) *State {
+func NewState(genesis *tampv1.Genesis, shard uint32, store segment.Store, opener oldstate.Opener) *State {
 	s := stateOf(catalog.NewAtLevel(genesis.GetLevel(), shard, rules.FirstIncarnation(genesis, shard), catalog.FirstSettings(genesis)), store)
 	if genesis.GetLevel() < wire.BaseLevel {
-		s.old = legacy.New(genesis, shard)
+		s.old = opener.New(genesis, shard)
 		return s
 	}
 	s.catalog.UseDisk(segment.NewWriter(store))
@@ -56,13 +56,13 @@ func stateOf(c *catalog.Catalog, store segment.Store) *State {
 }
 
 // Decode reads a snapshot into a *State, which the replica restores. It is slow, so it runs off the loop.
-func Decode(from io.Reader, store segment.Store) (any, error) {
+func Decode(from io.Reader, store segment.Store, opener oldstate.Opener) (any, error) {
 	r := bufio.NewReader(from)
-	if legacy.IsSnapshot(r) {
-		old, err := legacy.Decode(r)
-		if err != nil {
-			return nil, err
-		}
+	old, err := opener.Decode(r)
+	if err != nil {
+		return nil, err
+	}
+	if old != nil {
 		c, err := old.Convert()
 		if err != nil {
 			return nil, err
@@ -93,7 +93,7 @@ func (s *State) Replay(data []byte) (commands int, err error) {
 }
 
 func (s *State) replayEntry(data []byte) (commands int, declines []*wire.Command, err error) {
-	if s.old != nil && legacy.IsEntry(data) {
+	if s.old != nil && s.old.Takes(data) {
 		s.current = false
 		return 0, nil, s.old.Replay(data)
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/core/segment"
+	"github.com/quarrystone/tamp/internal/legacy"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -13,7 +14,7 @@ func TestAShardServesAtLevel3WhateverItsGenesis(t *testing.T) {
 	const want = wire.BaseLevel
 	for named := range uint32(want + 1) {
 		for entries := range 2 {
-			s := NewState(&tampv1.Genesis{Incarnation: 1, Level: named}, 0, segment.NewMemory())
+			s := NewState(&tampv1.Genesis{Incarnation: 1, Level: named}, 0, segment.NewMemory(), legacy.Opener{})
 			for range entries {
 				if _, err := s.Replay(wire.EncodeEntry(&wire.Entry{TimeMs: 1})); err != nil {
 					t.Fatal(err)
@@ -23,7 +24,7 @@ func TestAShardServesAtLevel3WhateverItsGenesis(t *testing.T) {
 			if _, err := s.freeze().WriteTo(&saved); err != nil {
 				t.Fatal(err)
 			}
-			loaded, err := Decode(&saved, segment.NewMemory())
+			loaded, err := Decode(&saved, segment.NewMemory(), legacy.Opener{})
 			if err != nil {
 				t.Fatal(err)
 			}

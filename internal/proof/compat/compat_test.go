@@ -21,6 +21,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/segment"
 	"github.com/quarrystone/tamp/internal/core/shard"
+	"github.com/quarrystone/tamp/internal/legacy"
 	"github.com/quarrystone/tamp/internal/node"
 	"github.com/quarrystone/tamp/internal/node/logstore"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -139,7 +140,7 @@ func bootOf(t *testing.T, folder *logstore.Folder, shard uint32) replica.Boot {
 
 // replay returns the state that a shard's snapshot and log make.
 func replay(t *testing.T, folder *logstore.Folder, number uint32, boot replica.Boot) *catalog.Catalog {
-	loaded, err := folder.Snapshots(number).Load(boot.State.Snapshot.File, func(r io.Reader) (any, error) { return shard.Decode(r, segment.NewMemory()) })
+	loaded, err := folder.Snapshots(number).Load(boot.State.Snapshot.File, func(r io.Reader) (any, error) { return shard.Decode(r, segment.NewMemory(), legacy.Opener{}) })
 	must(t, err)
 	state, _ := loaded.(*shard.State)
 	for _, e := range boot.Entries {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/segment"
 	"github.com/quarrystone/tamp/internal/core/shard"
+	"github.com/quarrystone/tamp/internal/legacy"
 	"github.com/quarrystone/tamp/internal/node/logstore"
 	"github.com/quarrystone/tamp/internal/segstore"
 )
@@ -39,7 +40,7 @@ func Check(dataDir string) (err error) {
 			continue
 		}
 		store := pieces{segment.NewMemory(), snapshots.Dir()}
-		if _, failure := snapshots.Load(file, func(r io.Reader) (any, error) { return shard.Decode(r, store) }); failure != nil {
+		if _, failure := snapshots.Load(file, func(r io.Reader) (any, error) { return shard.Decode(r, store, legacy.Opener{}) }); failure != nil {
 			err = errors.Join(err, fmt.Errorf("the snapshot in %s does not open: %w", snapshots.Dir(), failure))
 		}
 	}

@@ -194,7 +194,7 @@ func (h *host) inspectWrite(write *replica.Write, stored *storedWrite) {
 func (h *host) inspectSnapshot(index uint64, whole []byte) {
 	if r := bufio.NewReader(bytes.NewReader(whole)); legacy.IsSnapshot(r) {
 		h.agree(h.group.oldSnapshots, "snapshot of an earlier level", index, whole)
-		state, err := shard.Decode(r, nil)
+		state, err := shard.Decode(r, nil, legacy.Opener{})
 		if err != nil {
 			h.fail("%v has a snapshot that does not convert: %w", h, err)
 			return

@@ -13,6 +13,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/placement"
 	"github.com/quarrystone/tamp/internal/core/replica"
 	"github.com/quarrystone/tamp/internal/core/shard"
+	"github.com/quarrystone/tamp/internal/legacy"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -168,7 +169,7 @@ func (w *world) boot(n *node) {
 
 func (s *server) startHost(g *group, d *disk) *host {
 	h := &host{server: s, group: g, disk: d, seat: s.node.placement.SeatOf(g.id, s.node.id).GetId()}
-	config := shard.Config{Genesis: s.plan.genesis, Placement: s.node.placement, Shard: g.id, Replica: replica.Config{
+	config := shard.Config{OldLevels: legacy.Opener{}, Genesis: s.plan.genesis, Placement: s.node.placement, Shard: g.id, Replica: replica.Config{
 		ID: s.node.id, Seed: s.Uint64(), SnapshotFloor: s.plan.snapshotFloor,
 	}}
 	h.shard = shard.New(s.clock(), config, h.load(), h)
@@ -230,7 +231,7 @@ func (h *host) load() replica.Boot {
 		kept[file] = d.files[file]
 		var err error
 		h.reading = replica.MayBootStateless(boot.State)
-		boot.Snapshot, err = shard.Decode(bytes.NewReader(kept[file].data), h.segments)
+		boot.Snapshot, err = shard.Decode(bytes.NewReader(kept[file].data), h.segments, legacy.Opener{})
 		h.reading = false
 		switch {
 		case shard.BootStateless(&boot, err):

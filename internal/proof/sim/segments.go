@@ -13,6 +13,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores/chain"
 	"github.com/quarrystone/tamp/internal/core/segment"
 	"github.com/quarrystone/tamp/internal/core/shard"
+	"github.com/quarrystone/tamp/internal/legacy"
 	"github.com/quarrystone/tamp/internal/proof/check"
 	"github.com/quarrystone/tamp/internal/wire"
 )
@@ -142,7 +143,7 @@ func (h *host) Load(work func() func()) {
 // storeSnapshot puts a snapshot file on the disk, with its segments. It returns the state that a boot would find.
 func (h *host) storeSnapshot(file uint64, frozen io.WriterTo) *shard.State {
 	data := h.bytesOf(frozen)
-	decoded, err := shard.Decode(bytes.NewReader(data), h.segments)
+	decoded, err := shard.Decode(bytes.NewReader(data), h.segments, legacy.Opener{})
 	if err != nil {
 		h.fail("%v has a snapshot that does not load: %w", h, err)
 		return nil

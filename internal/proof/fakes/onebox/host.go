@@ -16,6 +16,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/replica"
 	"github.com/quarrystone/tamp/internal/core/segment"
 	"github.com/quarrystone/tamp/internal/core/shard"
+	"github.com/quarrystone/tamp/internal/legacy"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -87,7 +88,7 @@ func (h *host) save(file uint64, state io.WriterTo) []byte {
 }
 
 func (h *host) decode(file uint64) any {
-	state, err := shard.Decode(bytes.NewReader(h.folder.files[file]), h.Segments())
+	state, err := shard.Decode(bytes.NewReader(h.folder.files[file]), h.Segments(), legacy.Opener{})
 	h.c.check(err)
 	return state
 }

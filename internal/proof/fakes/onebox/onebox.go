@@ -26,6 +26,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/placement"
 	"github.com/quarrystone/tamp/internal/core/replica"
 	"github.com/quarrystone/tamp/internal/core/shard"
+	"github.com/quarrystone/tamp/internal/legacy"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
@@ -180,7 +181,7 @@ func (c *Cluster) boot(h *host) {
 	if s := boot.State.GetSnapshot(); s != nil {
 		boot.Snapshot = h.decode(s.GetFile())
 	}
-	cfg := shard.Config{Genesis: c.Genesis, Placement: placement.Initial(c.Genesis), Shard: h.id, Replica: replica.Config{ID: h.member, Seed: rand.Uint64(), SnapshotFloor: c.options.SnapshotFloor}}
+	cfg := shard.Config{OldLevels: legacy.Opener{}, Genesis: c.Genesis, Placement: placement.Initial(c.Genesis), Shard: h.id, Replica: replica.Config{ID: h.member, Seed: rand.Uint64(), SnapshotFloor: c.options.SnapshotFloor}}
 	h.shard, h.down = shard.New(c.now(), cfg, boot, h), false
 }
 
