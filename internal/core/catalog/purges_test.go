@@ -140,7 +140,8 @@ func purgeOnDisk(t *testing.T, beforeCleaning func(*coldReplica)) {
 	for table, key := range map[string]string{"t": key, "other": "another key"} {
 		lease := c.do(&wire.Command{Op: &wire.Command_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: table}}})
 		commit := &tampv1.CommitRequest{Token: lease.Lease.Token}
-		for window := range int64(300) { // Fewer would fit in the table's header.
+		// The other table is so much larger that no segment is worth cleaning for its room.
+		for window := range map[string]int64{"t": 300, "other": 3000}[table] {
 			path := fmt.Sprint(rules.Prefix(lease.Root, TableID(lease.TableId), lease.Lease.Token), window)
 			commit.Runs = append(commit.Runs, &tampv1.Run{Window: window, Files: []*tampv1.File{{Path: path, Bytes: 1, Rows: 1, MinKey: []byte(key), MaxKey: []byte(key)}}})
 		}
