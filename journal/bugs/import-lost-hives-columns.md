@@ -19,6 +19,8 @@ The footer is edited as bytes. The library's own structure cannot leave out a co
 
 A manifest that would lose such a column is refused. So is importing a file both as it is and as a copy.
 
+**Still open.** A copy's name is fixed, so a repeated import can race with a write that an interrupted one abandoned. A random name would end that, but the ledger knows only hashes of whole paths. Once the first copy was merged and released, a repeat would not recognise the file, and would double its rows.
+
 **Cost.** The command reads each such file twice, writes it once and reads the copy back. The bucket holds both until the user deletes the originals.
 
 **Tests.** `test_columns_keep_their_types_escapes_and_nulls`, the others of its file, `test_the_columns_of_an_imported_files_path_reach_engines` and `FuzzPathColumns`.
