@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+import functools
 from collections.abc import Callable
 from typing import Any
 
@@ -54,9 +55,12 @@ def test_merges_and_native_appends_are_no_conflict(name: str) -> None:
 def test_an_append_lands_once_through_conflicts_kills_and_repeats(name: str) -> None:
     publish(name, EVENTS, "--fan-in", "2")
 
+    def append(n: int) -> None:
+        load(name, "BALANCER").append(rows_of([n]))
+
     def write(first: int) -> None:
         for n in range(first, 18, 3):
-            while not at_once(lambda n=n: load(name, "BALANCER").append(rows_of([n]))):
+            while not at_once(functools.partial(append, n)):
                 pass
 
     assert at_once(*(lambda first=first: write(first) for first in range(3))) == 3
