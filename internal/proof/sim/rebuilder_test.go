@@ -4,6 +4,7 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"time"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -24,6 +25,19 @@ func TestRebuilds(t *testing.T) {
 	}
 }
 
+// moveToALaggingCopy leaves the store, once, for a copy that lacks many objects.
+func moveToALaggingCopy(s *story, w *world) bool {
+	if s.now < s.plan.faultsFor/4 || len(s.stores) > 1 || w.task.underWay() {
+		return false
+	}
+	to := s.otherStore(w.store)
+	w.store.startMirror(&mirror{to: to, missOneIn: 4})
+	w.store.mirror = nil
+	s.after(3*time.Second, raise(&w.store.outages)) // Nothing is given up that a store in reach has.
+	w.move(to, &tampv1.ConfigureRequest{OldStoreGone: true, AllowMissing: true})
+	return true
+}
+
 // Copies of the bucket lack objects, and a recovery gives those up.
 func TestRebuildsInDisasters(t *testing.T) {
 	t.Parallel()
@@ -31,6 +45,12 @@ func TestRebuildsInDisasters(t *testing.T) {
 		w := newWorld(seed, trace)
 		w.planDisasters()
 		w.plan.rebuilding = tampv1.Rebuild_REBUILD_EXACT
+		if seed%2 == 0 {
+			w.plan.disasters = []disaster{{"a move to a lagging copy", moveToALaggingCopy}}
+			for _, table := range w.plan.tables {
+				table.Policy.FanIn = 2
+			}
+		}
 		return w.result(seed, t.Name())
 	})
 	if summary != nil {
