@@ -128,7 +128,7 @@ func TestEngineMovesInAndOut(t *testing.T) {
 
 	r.tamp("", "pause", "--all", "--merging", "--deleting")
 	exported := r.tamp("", "export")
-	r.start(&tampv1.Settings{Root: "second", Store: cluster.Settings.GetStore()}, local.Config{Nodes: 1, MetadataOnly: true})
+	r.start(&tampv1.Settings{Root: "second", Store: cluster.Settings.GetStore()}, local.Config{Nodes: 1, MetadataOnly: true, Credentials: cluster.Credentials})
 	r.tamp(exported, "import", "-")
 	checkRows("in the second cluster")
 	// The same manifest, except that an export without a pause hands no object over.
