@@ -62,6 +62,8 @@ func TestWhatARehearsalDropsAtOnceIsInItsEpochsBackup(t *testing.T) {
 				if epochs := w.epochs(); len(epochs) != 1 {
 					t.Fatalf("the epochs' backups are %v", epochs)
 				}
+				w.ResumeDropped()
+				w.wantAfterAWhile(kept, files...)
 				w.wantBackup(w.epochs()[0], files...)
 				w.backUp()
 				w.wantAfterAWhile(deleted, files...)

@@ -79,13 +79,21 @@ func (r *rollCall) confirmCrowds(ctx context.Context, files iter.Seq2[string, ui
 	if len(r.crowds) == 0 {
 		return nil
 	}
-	var unlisted []string
+	byFolder, count := map[string][]string{}, 0
 	for file := range r.files.Unticked(files) {
 		if folder, _ := path.Split(file); r.crowds[folder] != nil {
-			if unlisted = append(unlisted, file); len(unlisted) > maxUnlisted {
+			if byFolder[folder], count = append(byFolder[folder], file), count+1; count > maxUnlisted {
 				return nil
 			}
 		}
+	}
+	var unlisted []string
+	for _, folder := range slices.Sorted(maps.Keys(byFolder)) {
+		some, err := worthAsking(ctx, r.store, byFolder[folder], r.crowds[folder].files)
+		if err != nil {
+			return err
+		}
+		unlisted = append(unlisted, some...)
 	}
 	return askByName(ctx, r.env, r.store, unlisted, func(file string, size int64) { r.files.Tick(file, uint64(size)) })
 }

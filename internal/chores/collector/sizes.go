@@ -70,8 +70,31 @@ func Sizes(ctx context.Context, env chores.Env, store Lister, paths []string) (m
 	if err := checks.Wait(); err != nil {
 		return stored, err
 	}
-	unlisted := slices.DeleteFunc(slices.Sorted(slices.Values(paths)), func(file string) bool { _, found := stored[file]; return found })
+	var unlisted []string
+	for _, folder := range slices.Sorted(maps.Keys(byFolder)) {
+		wanted := len(byFolder[folder])
+		some, err := worthAsking(ctx, store, slices.DeleteFunc(byFolder[folder], func(file string) bool { _, found := stored[file]; return found }), wanted)
+		if err != nil {
+			return stored, err
+		}
+		unlisted = append(unlisted, some...)
+	}
 	return stored, askByName(ctx, env, store, unlisted, func(file string, size int64) { stored[file] = size })
+}
+
+// worthAsking returns those of a folder's unlisted files that are to be asked for by name, given how many of its files were wanted.
+// If a listing shows none of 500 files, the store is probably empty or the wrong one. The first and the last are then asked for,
+// to tell that from a store whose listings fail, and if both are absent the listing is believed.
+func worthAsking(ctx context.Context, store Lister, unlisted []string, wanted int) ([]string, error) {
+	if len(unlisted) < max(wanted, minCrowd) {
+		return unlisted, nil
+	}
+	for _, file := range []string{unlisted[0], unlisted[len(unlisted)-1]} {
+		if _, err := store.Stat(ctx, file); !errors.Is(err, fs.ErrNotExist) {
+			return unlisted, err
+		}
+	}
+	return nil, nil
 }
 
 // askByName calls found, for one file at a time, with each that the store has.

@@ -4,9 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
-	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -27,10 +25,9 @@ func TestARecoveryPausesDeletingInADroppedTable(t *testing.T) {
 			t.Parallel()
 			inEstateWith(t, &tampv1.Settings{DeleteDelayMs: 60_000}, func(e *estate) {
 				var files []string
-				var id uint64
 				point := drop(e, func() onebox.Table {
 					table := e.Create("later")
-					files, id = table.Ingest(2), table.Info().GetId()
+					files = table.Ingest(2)
 					return table
 				})
 				time.Sleep(aMoment)
@@ -40,17 +37,7 @@ func TestARecoveryPausesDeletingInADroppedTable(t *testing.T) {
 
 				namesake := e.Create("later")
 				namesake.PauseDeleting(true)
-				resume := &tampv1.AlterTableRequest{Table: "later", Id: id, DeletingPaused: new(false)}
-				e.Look(namesake.Shard, func(c *catalog.Catalog) {
-					for t := range c.TablesAfter(0) {
-						if t.DroppedAndPaused() {
-							resume.Revision = t.Info().GetRevision()
-						}
-					}
-				})
-				for range 2 {
-					namesake.Do(&wire.Command{Op: &wire.Command_AlterTable{AlterTable: resume}})
-				}
+				namesake.ResumeDropped()
 				time.Sleep(3 * time.Minute)
 				if e.WantFiles(false, files...); !namesake.Info().GetDeletingPaused() {
 					e.T.Error("the new table of that name was resumed too")

@@ -137,3 +137,19 @@ func (c *Cluster) WantFiles(present bool, paths ...string) {
 		}
 	}
 }
+
+// ResumeDropped resumes deleting in the dropped tables of this one's shard, which a recovery pauses.
+func (t Table) ResumeDropped() {
+	t.T.Helper()
+	var resumes []*tampv1.AlterTableRequest
+	t.Look(t.Shard, func(c *catalog.Catalog) {
+		for each := range c.TablesAfter(0) {
+			if each.DroppedAndPaused() {
+				resumes = append(resumes, &tampv1.AlterTableRequest{Table: each.Spec().GetName(), Id: uint64(each.ID()), Revision: each.Info().GetRevision(), DeletingPaused: new(false)})
+			}
+		}
+	})
+	for _, resume := range resumes {
+		t.Do(&wire.Command{Op: &wire.Command_AlterTable{AlterTable: resume}})
+	}
+}
