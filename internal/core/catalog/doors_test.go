@@ -102,7 +102,7 @@ func TestEveryFieldOfATableIsClassedAsTravellingOrNot(t *testing.T) {
 		derived = "cached size pairs lowestWindow producerSum summarySum unfolded"
 		// These are about one table's own history and files.
 		stays = "root table version revision lastPosition optionsRevision incarnation dropped deletingPaused exported ingestedBytes mergedBytes writesSum jobs quarantined " +
-			"builds garbage condemned importedRuns importBegan importedUnder borrowed borrowingKnown changedElsewhere wasHandedOver unneeded kept marked emptied forced recentAlters forgetMs"
+			"builds garbage condemned importedRuns importBegan importedUnder borrowed borrowingKnown changedElsewhere wasHandedOver unneeded kept marked emptied forced recentAlters forgetMs guardedVersion"
 	)
 	classed := strings.Fields(travels + " " + cloned + " " + derived + " " + stays)
 	for _, field := range reflect.VisibleFields(reflect.TypeFor[tableState]()) {
