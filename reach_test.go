@@ -20,7 +20,7 @@ import (
 
 var rewriteLocalUses = flag.Bool("rewrite-local-uses", false, "rewrite the list of the apply's uses of local state")
 
-const localUsesFile = "internal/core/catalog/testdata/localuses.txt"
+const localUsesFile = "testdata/localuses.txt"
 
 // localFields differ between the replicas of a shard. Each type's entry is its first such field and its last.
 // Replicas agree on a catalog's other fields, or on what those say.
