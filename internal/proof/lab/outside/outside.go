@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -122,16 +123,31 @@ func (s *Store) makeBucket(ctx context.Context, address string) error {
 	for {
 		err := c.MakeBucket(ctx, bucket, minio.MakeBucketOptions{})
 		if err == nil || minio.ToErrorResponse(err).Code == "BucketAlreadyOwnedByYou" {
-			return nil
+			if err = warmUp(ctx, c); err == nil {
+				return nil
+			}
 		}
 		select {
 		case <-time.After(50 * time.Millisecond):
 		case <-s.ended:
 			return errors.New("it ended")
 		case <-ctx.Done():
-			return fmt.Errorf("it made no bucket: %w", err)
+			return fmt.Errorf("it stored no object: %w", err)
 		}
 	}
+}
+
+// warmUp stores and removes a few objects. SeaweedFS takes the first at once, and holds the second until about 15 s after its start.
+func warmUp(ctx context.Context, c *minio.Client) error {
+	for _, name := range []string{"a", "b", "c", "d"} {
+		if _, err := c.PutObject(ctx, bucket, name, strings.NewReader(name), 1, minio.PutObjectOptions{}); err != nil {
+			return err
+		}
+		if err := c.RemoveObject(ctx, bucket, name, minio.RemoveObjectOptions{}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Close kills the server, and removes its data.
