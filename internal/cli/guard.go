@@ -14,6 +14,8 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -96,18 +98,28 @@ func (g guard) replacement(input inputFacts, removeRows bool) *tampv1.Replacemen
 }
 
 // checkConsent words for the command line what the cluster would answer to a replacement that removes rows without consent.
-func checkConsent(read *tampv1.Replacement, runs []*tampv1.Run) error {
-	var rows uint64
-	for _, run := range runs {
+func checkConsent(read *tampv1.Replacement, runs []*tampv1.Run, newestWins bool) error {
+	var files []rules.CountedFile
+	var inFiles uint64
+	for i, run := range runs {
+		cell := runstore.Cell{Partition: run.GetPartition(), Window: run.GetWindow()}
 		for _, file := range run.GetFiles() {
-			rows += file.GetRows() - file.GetTombstones()
+			inFiles += file.GetRows() - file.GetTombstones()
+			files = append(files, rules.CountedFile{
+				Cell: cell, Run: i, MinKey: string(file.GetMinKey()), MaxKey: string(file.GetMaxKey()), Rows: file.GetRows(), Tombstones: file.GetTombstones(),
+			})
 		}
 	}
+	rows := rules.SureRows(files, newestWins)
 	if read.GetRemoveRows() || rows >= read.GetRowsRead() {
 		return nil
 	}
+	if inFiles >= read.GetRowsRead() {
+		return fmt.Errorf("nothing was changed: this may remove rows, and cannot be undone: the scan read %d, and the input's files overlap, "+
+			"so they may have only %d different keys. Give the rows in one file, or add --yes to go ahead", read.GetRowsRead(), rows)
+	}
 	return fmt.Errorf("nothing was changed: this would remove %s, and cannot be undone: the scan read %d, and the input has %d. To go ahead, add --yes",
-		words.Plural(read.GetRowsRead()-rows, "row"), read.GetRowsRead(), rows)
+		words.Plural(read.GetRowsRead()-inFiles, "row"), read.GetRowsRead(), inFiles)
 }
 
 // strayFrom returns a partition or window that was read, if rows that name none may be meant for it, and otherwise zero.

@@ -202,7 +202,7 @@ func (c *putCmd) uploadAndCommit(ctx context.Context, conn *connection, store wo
 	if err != nil {
 		return fmt.Errorf("nothing was added: %w", err)
 	}
-	if err := checkConsent(read, runs); err != nil {
+	if err := checkConsent(read, runs, ingest.GetTable().GetMergeRule() == tampv1.MergeRule_MERGE_RULE_NEWEST_WINS); err != nil {
 		return err
 	}
 	commitCtx, cancel := conn.Bound(ctx)

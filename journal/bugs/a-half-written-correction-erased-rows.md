@@ -13,3 +13,6 @@ but the catalog sees no keys, an append-only table's rows have no identity, and 
 **Cost.** Roll-ups and erasures must add one option, and a client of an earlier release cannot make them. The check reads the records of the replaced files, which the guard has in memory already.
 
 **Tests.** `TestAReplacementRemovesRowsOnlyWithYes`, `test_a_replacement_removes_rows_only_with_consent`, and the catalog's script `replace-consent`.
+
+**The first fix had a hole,** which a tester (a model) found. It added up the rows of all the new files, so in a newest-wins table two files with the same keys passed for twice the rows, and ten rows became six with no consent.
+`rules.SureRows` now counts only the largest of the runs whose key ranges overlap. The cost is that a sound replacement in overlapping files needs consent too. The last case of `replace-consent.txt` failed without it.

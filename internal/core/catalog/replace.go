@@ -82,17 +82,27 @@ func (c *Catalog) judgeReplacement(t *Table, r *tampv1.Replacement, runs string)
 // Suppose that a program reads 1,000 rows, corrects them, and dies when it has written 10. The guard is still good,
 // since nobody else has written to the cells, so only the count shows that 990 rows are about to be erased.
 func (t *Table) judgeRemovedRows(r *tampv1.Replacement, stored uint64, runs string) *wire.Outcome {
-	had, gets := stored, uint64(0)
+	had := stored
 	if t.NewestWins() && r.RowsRead != nil {
 		had = r.GetRowsRead()
 	}
+	var files []rules.CountedFile
+	var inFiles uint64
 	for run := range runstore.Each(runs) {
-		gets += rowsBesideTombstones(run)
+		number := len(files)
+		for f := range run.EachFile() {
+			files = append(files, rules.CountedFile{Cell: run.Cell, Run: number, MinKey: f.MinKey, MaxKey: f.MaxKey, Rows: f.Rows, Tombstones: f.Tombstones})
+		}
+		inFiles += rowsBesideTombstones(run)
 	}
+	gets := rules.SureRows(files, t.NewestWins())
 	if gets >= had || r.GetRemoveRows() {
 		return nil
 	}
 	reason := fmt.Sprintf("nothing was replaced, since the cells have %d rows and the replacement has %d: if rows are meant to go, set remove_rows", had, gets)
+	if gets < inFiles {
+		reason += ". Of its runs whose key ranges overlap, only the largest counts, since they may have the same keys"
+	}
 	if t.NewestWins() && r.RowsRead == nil {
 		reason += ". If the others are only overwritten ones, give rows_read"
 	}
