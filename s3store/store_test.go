@@ -331,7 +331,7 @@ func testEveryOtherRequestFails(t *testing.T, config *tampv1.Store) {
 			panic(http.ErrAbortHandler)
 		},
 	} {
-		var requests atomic.Int64
+		var requests, unanswered atomic.Int64
 		var hit sync.Map
 		s := through(t, config, func(w http.ResponseWriter, r *http.Request, server http.Handler) {
 			fails := requests.Add(1)%2 == 1
@@ -340,24 +340,33 @@ func testEveryOtherRequestFails(t *testing.T, config *tampv1.Store) {
 				_, before := hit.LoadOrStore(r.Method+r.URL.Query().Get("partNumber"), true)
 				fails = !before
 			}
+			if makesObject := writeOf(r) != "" && !r.URL.Query().Has("partNumber"); fails && makesObject && name != "throttled" {
+				unanswered.Add(1)
+			}
 			if fails {
 				fault(w, r, server)
 			} else {
 				server.ServeHTTP(w, r)
 			}
 		})
-		var written []string
-		for path, data := range map[string][]byte{name + "/small": randomBytes(100), name + "/large": randomBytes(partBytes + 100)} {
-			path, err := s.PutFresh(t.Context(), path, bytes.NewReader(data), int64(len(data)))
+		for i, data := range [][]byte{randomBytes(100), randomBytes(partBytes + 100)} {
+			unanswered.Store(0)
+			folder := fmt.Sprintf("%s/%d/", name, i)
+			path, err := s.PutFresh(t.Context(), folder+"file", bytes.NewReader(data), int64(len(data)))
 			if err != nil {
 				t.Fatal(name, err)
 			}
-			wantObject(t, s, path, data)
-			written = append(written, path)
+			// Only a write whose answer was lost may leave another object, and that one must be whole too.
+			paths := listAll(t, s, folder)
+			if !slices.Contains(paths, path) || int64(len(paths)) > 1+unanswered.Load() {
+				t.Fatalf("%s: %s was written after %d lost answers, and the store has %v", name, path, unanswered.Load(), paths)
+			}
+			for _, path := range paths {
+				wantObject(t, s, path, data)
+			}
 		}
 		paths := listAll(t, s, name+"/")
-		listed := slices.Contains(paths, written[0]) && slices.Contains(paths, written[1]) && (name != "throttled" || len(paths) == 2)
-		if failed := s.Delete(t.Context(), paths); !listed || len(failed) > 0 || len(listAll(t, s, name+"/")) > 0 {
+		if failed := s.Delete(t.Context(), paths); len(paths) < 2 || len(failed) > 0 || len(listAll(t, s, name+"/")) > 0 {
 			t.Fatal(name, paths, failed)
 		}
 	}
