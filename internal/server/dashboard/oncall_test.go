@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/quarrystone/tamp/internal/dev/store/storetest"
 	"github.com/quarrystone/tamp/internal/node"
 	"github.com/quarrystone/tamp/internal/server"
 	"github.com/quarrystone/tamp/internal/server/servertest"
@@ -155,16 +156,28 @@ func TestWhatIsOutOfDateSaysSo(t *testing.T) {
 }
 
 func TestAStoreThatHangsIsNotHealthy(t *testing.T) {
-	t.Setenv("AWS_ACCESS_KEY_ID", "test")
-	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
-	store := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+	t.Setenv("AWS_ACCESS_KEY_ID", storetest.AccessKey)
+	t.Setenv("AWS_SECRET_ACCESS_KEY", storetest.SecretKey)
+	behind, err := url.Parse(storetest.Start(t).Store.Endpoint)
+	if err != nil {
+		t.Fatal(err)
+	}
+	proxy := httputil.NewSingleHostReverseProxy(behind)
+	// Init refuses a store that does not answer, so this one hangs only afterwards.
+	var hangs atomic.Bool
+	store := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !hangs.Load() {
+			proxy.ServeHTTP(w, r)
+			return
+		}
 		select {
 		case <-r.Context().Done():
 		case <-t.Context().Done():
 		}
 	}))
 	t.Cleanup(store.Close)
-	n := servertest.Start(t, 1, 1, 1, &tampv1.Settings{Store: &tampv1.Store{Endpoint: store.URL, Bucket: "tamp"}})[0]
+	n := servertest.Start(t, 1, 1, 1, &tampv1.Settings{Store: &tampv1.Store{Endpoint: store.URL, Bucket: storetest.Bucket}})[0]
+	hangs.Store(true)
 	b := newBrowser(t)
 	b.open("http://" + n.Address)
 	b.await("#alerts", "n1 cannot use the store")
