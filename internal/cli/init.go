@@ -64,16 +64,17 @@ func (c *initCmd) Run(ctx context.Context, out *console) error {
 	}
 	defer cl.Close()
 	options, timeout := client.InitOptions{Shards: c.Shards, Replicas: c.Replicas, Settings: settings, EmptyRoot: c.Once}, 30*time.Second
-	if c.Restore != "" {
+	switch {
+	case c.Restore != "":
 		options.Restore, options.Takeover, timeout = c.Restore, c.request(), time.Hour
 		options.KeepCredentials = c.OldCredentials != nil && *c.OldCredentials == "keep"
 		options.Confirm, options.Waiting = func(plan *tampv1.RestorePlan) error { return c.confirm(out, plan) }, out.sayWaiting
 		if options.RestoreAt, err = backup.ParseTime(c.At); err != nil && c.At != "" {
 			return usageError{err}
 		}
-	} else if c.takeoverFlags == (takeoverFlags{AcceptDataLoss: true}) && c.At == "" && c.StoreLease != nil && *c.StoreLease == 0 {
+	case c.takeoverFlags == (takeoverFlags{AcceptDataLoss: true}) && c.At == "" && c.StoreLease != nil && *c.StoreLease == 0:
 		options.Takeover = c.request()
-	} else if c.takeoverFlags != (takeoverFlags{}) || c.At != "" {
+	case c.takeoverFlags != (takeoverFlags{}) || c.At != "":
 		return usagef("--at, --accept-data-loss, --moved-to, --old-store-gone, --allow-missing and --give-up-commits are for --restore")
 	}
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(c.Timeout, timeout))

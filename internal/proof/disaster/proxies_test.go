@@ -349,7 +349,7 @@ func TestNoAnswerOfAProxyEndsAnOfferOfLooks(t *testing.T) {
 		p, c := r.behindProxy(r.addresses[0])
 		lie(p)
 		r.store.down.Store(true)
-		r.awaitStatus("The store lease has ended")
+		r.awaitEndOfStoreLease()
 		offering, end := context.WithCancel(r.ctx)
 		defer end()
 		go c.CheckOutputsAndLook(offering, 1, func(context.Context, *tampv1.Check) (int64, uint32, error) { return 0, 0, context.Canceled }, r.store.Look)

@@ -28,9 +28,9 @@ func withStoreLease(config local.Config, length time.Duration) local.Config {
 	return config
 }
 
-func (o operator) awaitStatus(text string) {
+func (o operator) awaitEndOfStoreLease() {
 	o.t.Helper()
-	o.await("status to say "+text, func() bool { return strings.Contains(o.tamp("status"), text) })
+	o.await("the store lease to end", func() bool { return strings.Contains(o.tamp("status"), "The store lease has ended") })
 }
 
 func (o operator) get(path string) (status int, body string) {
@@ -82,7 +82,7 @@ func TestEveryDoorSaysWhyItWaitsForTheStoreLease(t *testing.T) {
 	defer ingest.Close()
 	r.awaitShipped()
 	r.store.down.Store(true)
-	r.awaitStatus("The store lease has ended")
+	r.awaitEndOfStoreLease()
 
 	r.wantFailure(leaseHasEnded, "files", "t", "--timeout", "3s")
 	if status, body := r.get("/v1/tables/t"); status != http.StatusTooManyRequests || !strings.Contains(body, leaseHasEnded) {
@@ -120,7 +120,7 @@ func TestTheStoreLeaseIsTurnedOffOnlyWithConsent(t *testing.T) {
 	r.write(r.createTable("t"), 1, 1)
 	r.awaitShipped()
 	r.store.down.Store(true)
-	r.awaitStatus("The store lease has ended")
+	r.awaitEndOfStoreLease()
 	r.wantFailure("must be from 1000 to 3600000", "config", "set", "--store-lease", "10ms")
 	r.wantFailure("add --accept-data-loss", "config", "set", "--store-lease", "off")
 	if settings := r.tamp("config", "set", "--store-lease", "off", "--accept-data-loss"); !strings.Contains(strings.Join(strings.Fields(settings), " "), "store-lease off") {
@@ -147,7 +147,7 @@ func TestAWorkerKeepsTheClusterServingWhenTheCoordinatorsKeysExpire(t *testing.T
 	r.write(r.createTable("t"), 1, 1)
 	r.awaitShipped()
 	denied.Store("coordinator")
-	r.awaitStatus("The store lease has ended")
+	r.awaitEndOfStoreLease()
 
 	// It must be able to start, and to connect, while there is no lease.
 	env[0] = "AWS_ACCESS_KEY_ID=worker"
@@ -189,7 +189,7 @@ func TestNoWriteIsAcknowledgedIntoAStoreThatIsKnownToBeEmpty(t *testing.T) {
 	disk := r.store.contents("tamp/")
 	r.store.rollBack(nil)
 	r.store.down.Store(false)
-	r.awaitStatus("The store lease has ended")
+	r.awaitEndOfStoreLease()
 	time.Sleep(aWhile)
 	for _, table := range []string{full, empty} {
 		if _, err := r.run(`{"key": "k", "value": "v"}`+"\n", "put", table, "--timeout", "3s"); err == nil || !strings.Contains(err.Error(), "empty, rolled back or another store") {
