@@ -151,12 +151,13 @@ func (s *Server) commitAppends(ctx context.Context, r *request, wanted *change) 
 
 // checkLayouts refuses a creation whose partitions or order have changed since it was staged.
 func (c *change) checkLayouts(shape *metadata.Shape) error {
-	action := ""
-	if slices.ContainsFunc(c.specs, func(spec metadata.Layout) bool { return !shape.HasSpec(spec) }) {
+	var action string
+	switch {
+	case slices.ContainsFunc(c.specs, func(spec metadata.Layout) bool { return !shape.HasSpec(spec) }):
 		action = "add-spec"
-	} else if slices.ContainsFunc(c.orders, func(order metadata.Layout) bool { return len(order.Fields) > 0 && !shape.HasOrder(order) }) {
+	case slices.ContainsFunc(c.orders, func(order metadata.Layout) bool { return len(order.Fields) > 0 && !shape.HasOrder(order) }):
 		action = "add-sort-order"
-	} else {
+	default:
 		return nil
 	}
 	return unsupported("a table keeps the partitions and order that its creation began with, so %s is refused; nothing was changed. Give them from the start", action)
