@@ -47,8 +47,11 @@ func (l *leader) awaitsStoreLease(r *request) bool { return l.unleased && needsS
 func (s *Shard) describeStoreLease(status *tampv1.ChainStatus) {
 	length, chain := s.catalog.StoreLeaseLength(), s.catalog.Chain()
 	if s.LacksStoreLease() {
-		status.NoStoreLease, status.AwaitsPredecessor = s.whyNoStoreLease(), chain.AwaitsPredecessor() && !chain.SuspectsStore()
 		status.AwaitsLook = s.leader != nil
+		// Just after a start or a pause, no look has failed yet, and there is nothing to warn of.
+		if chain.AwaitsPredecessor() || chain.SuspectsStore() || s.outbox.Lease.Trouble != "" {
+			status.NoStoreLease, status.AwaitsPredecessor = s.whyNoStoreLease(), chain.AwaitsPredecessor() && !chain.SuspectsStore()
+		}
 	} else if length != 0 {
 		status.StoreLeaseLeftMs = uint64(s.outbox.Lease.Left(s.catalog, length).Milliseconds())
 	}

@@ -169,6 +169,7 @@ func TestRollingBackEveryDiskIsNoticed(t *testing.T) {
 	for seed := range uint64(5) {
 		w := newWorld(seed, nil)
 		w.plan.faults, w.plan.ingestGap, w.plan.idleOperator = nil, 100*ms, true
+		w.plan.genesis.Settings.StoreLeaseMs = new(uint64(0)) // The lease would hide the planted bug.
 		w.after(time.Second, func() {
 			for _, n := range w.nodes {
 				w.copyDisks(n)
