@@ -170,6 +170,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Rebuilding lost outputs](rebuilding-lost-outputs.md) | How do the rows of a missing file come back from the files that it was merged from? |
 | [One decision for a recovery](one-decision-for-a-recovery.md) | How do all shards come back in one state? |
 | [The first look](the-first-look.md) | What may a shard do after a cold start, before it has read the store? |
+| [Level 5](level-5.md) | Which logs pin level 4, and how is the catalog to be split? |
 | [Rolling to level 4](rolling-to-level-4.md) | How do old logs keep their meaning, and what did those fixes cost? |
 
 ## Testing and measuring
