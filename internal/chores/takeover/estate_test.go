@@ -48,9 +48,11 @@ func inEstateWith(t *testing.T, settings *tampv1.Settings, test func(*estate)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		e := &estate{old: onebox.NewStore(), other: onebox.NewStore(), acknowledged: ledger{}}
-		// These tests read times within a short delete delay, which would pass while a recovery waited out a store lease.
 		options := onebox.Options{Shards: estateShards, Settings: settings, Stores: map[string]*onebox.Store{onebox.Endpoint: e.old, otherStore: e.other}}
-		e.Cluster = onebox.New(t, options.WithoutStoreLease())
+		if settings.StoreLeaseMs == nil { // A recovery that waited out the default store lease would pass takeOver's time limit.
+			options = options.WithoutStoreLease()
+		}
+		e.Cluster = onebox.New(t, options)
 		e.chain = e.Genesis.GetClusterId()
 		for shard := range uint32(estateShards) {
 			e.Create(e.tableIn(shard).Name)
