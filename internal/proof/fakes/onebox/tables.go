@@ -2,6 +2,7 @@ package onebox
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
@@ -149,7 +150,7 @@ func (t Table) ResumeDropped() {
 			}
 		}
 	})
-	for _, resume := range resumes {
+	for _, resume := range slices.Repeat(resumes, 2) { // The second is a retry, which must not reach a newer table of that name.
 		t.Do(&wire.Command{Op: &wire.Command_AlterTable{AlterTable: resume}})
 	}
 }
