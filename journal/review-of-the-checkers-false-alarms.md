@@ -41,4 +41,4 @@ So the verdict on outages rests on reading alone.
 ## Later changes
 
 A restore to a past time now [gives up the files that only backups need](bugs/allow-missing-gave-up-too-much.md). So in a store where one was asked for, the checker lets a backup lack a file that never came there.
-In exchange it demands that any new backup which lacks such a file is marked so. The model that made those two changes wrote the fix too, so they have had no second review.
+In exchange it demands that any new backup which lacks such a file is marked so. The model that made those two changes wrote the fix too, so [another reviewed them](review-of-the-tests-of-level-5.md).
