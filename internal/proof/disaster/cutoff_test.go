@@ -105,7 +105,7 @@ func TestARequestThatIsLostInSilenceDoesNotHoldUpTheLinks(t *testing.T) {
 		t.Run(method, func(t *testing.T) {
 			r := start(t, oneNode)
 			r.awaitShipped()
-			var struck, repeated atomic.Bool
+			var struck, repeated, rewritten atomic.Bool
 			givenUp := make(chan struct{})
 			var lost atomic.Value
 			r.store.watch(func(req *http.Request) bool {
@@ -120,11 +120,18 @@ func TestARequestThatIsLostInSilenceDoesNotHoldUpTheLinks(t *testing.T) {
 					return true
 				case lost.Load() == req.URL.String():
 					repeated.Store(true)
+					rewritten.Store(method == http.MethodPut)
+				case method == http.MethodPut && lost.Load() != "":
+					// A write in doubt is never repeated under its name. The leader saves the same entries in a new turn.
+					repeated.Store(true)
 				}
 				return false
 			})
 			if <-givenUp; !repeated.Load() {
 				t.Error("the request was repeated only once it had timed out")
+			}
+			if rewritten.Load() {
+				t.Error("a name was written again while its first write was in doubt")
 			}
 		})
 	}

@@ -66,10 +66,10 @@ func (s *store) location() *tampv1.Store {
 
 func (s *store) watch(refuses func(*http.Request) bool) { s.refuses.Store(&refuses) }
 
-// blockChain lets files through, and keeps every link out.
+// blockChain lets files through, and keeps every link out. It lets init check the store too, which init would otherwise refuse.
 func (s *store) blockChain() {
 	s.watch(func(req *http.Request) bool {
-		return strings.Contains(req.URL.Path, "/chain/") && req.Method == http.MethodPut
+		return strings.Contains(req.URL.Path, "/chain/") && !strings.Contains(req.URL.Path, "/chain/check-") && req.Method == http.MethodPut
 	})
 }
 
