@@ -37,6 +37,8 @@ The commit path gains one look at a record, for results that name a producer.
 
 - A deletion or a downsampling is not repeated, so its output does not match. The operator can take the result with `--accept-data-loss`, and after a deletion must add `--undo-deletions` and delete again. A finished deletion's keys are erased from the catalog on purpose.
 - A lost ingest that was already merged is named by its path only. The catalog has no digest for garbage, so no replay can be matched with it.
+  At first such a replay was called a duplicate, although its rows were gone. Now a replay hears *sequence used* while it overlaps a given-up file and has no live twin. Once rows are given up, the table forgets its producers' earlier commits, with the same effect.
+- A replay does not take a lost file's place after a drop of columns, which changes its digest. Nor does it if only some of its files are lost and the commit is too old to compare.
 - Where a backup keeps some of a merge's inputs, their order among the others is inferred from the backups that name them, and then from their tokens. A wrong order fails the digest in a newest-wins table. In an append-only table it can only reorder rows with equal keys.
 - Inputs that the catalog has deleted, and that a rolled-back store has again, are in no record. `remove-file` names them.
 - Only the built-in formats are merged, and only files with a digest can match.

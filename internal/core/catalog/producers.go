@@ -121,7 +121,7 @@ func (c *Catalog) judgeSequence(l *lease, req *wire.Result) *wire.Outcome {
 	if fault := l.checkRefused(req); fault != nil {
 		return fault
 	}
-	v := repeatVerdict(alike, wholeFingerprint(req))
+	v := repeatVerdict(alike && !c.mayHaveLostRowsOf(l.table, req), wholeFingerprint(req))
 	c.closeLease(l, v)
 	return v.outcome()
 }

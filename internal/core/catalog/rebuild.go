@@ -112,6 +112,7 @@ func (c *Catalog) standIn(t *Table, lost lostFile, f File, from Origin, sameRows
 	c.observer.Freed(t, run.Span(), c.replaceRuns(t, run.Span(), t.appendLive(nil, run.Place, run.Facts(), lost.files)))
 	if !sameRows {
 		c.noteWritten(t, run.Cell)
+		t.forgetCommits()
 	}
 	c.noteNoLongerListed(t, lost.path)
 }
@@ -184,6 +185,40 @@ func (c *Catalog) givenUpLike(t *Table, cell Cell, like *File, from Origin, take
 		}
 	}
 	return ""
+}
+
+// mayHaveLostRowsOf reports whether the rows of a replay may be only in a file that was given up. The replay must then not
+// be called a duplicate, which would tell its writer that they are saved.
+func (c *Catalog) mayHaveLostRowsOf(t *Table, req *wire.Result) bool {
+	if c.unreadableIndex(t) < 0 {
+		return false
+	}
+	for run := range runstore.Each(req.Runs) {
+		for _, replayed := range run.AppendFiles(nil) {
+			overlapsLost, isThere := false, false
+			for live := range t.liveRunsIn(t.cellsAround(run.Cell)) {
+				for f := range live.EachFile() {
+					if f.MinKey > replayed.MaxKey || f.MaxKey < replayed.MinKey {
+						continue
+					}
+					lost := IsGivenUp(c.GivenUpFiles(), t.path(f.Origin, f.Name))
+					overlapsLost, isThere = overlapsLost || lost, isThere || !lost && differenceFrom(f, &replayed) == ""
+				}
+			}
+			if overlapsLost && !isThere {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// forgetCommits follows a loss of rows that any producer may have written. A replay of an earlier commit then hears that
+// its sequence is used, and never that it is a duplicate.
+func (t *Table) forgetCommits() {
+	for _, name := range t.producers.Keys() {
+		t.setProducer(name, producer{sequence: t.Sequence(name)})
+	}
 }
 
 func (c *Catalog) unreadableIndex(t *Table) int {

@@ -106,6 +106,9 @@ func (c *Catalog) removeFile(t *Table, req *tampv1.FileRemoval, inputs *wire.Fou
 	facts.Written = t.version
 	rest := t.appendLive(nil, run.Place, facts, slices.Delete(kept, i, i+1))
 	left := c.replaceRuns(t, run.Span(), rest)
+	if IsGivenUp(c.GivenUpFiles(), req.GetPath()) {
+		t.forgetCommits()
+	}
 	c.noteNoLongerListed(t, req.GetPath())
 	c.observer.Freed(t, run.Span(), left)
 	if len(left) > 0 {

@@ -3,6 +3,8 @@ package disaster
 import (
 	"strings"
 	"testing"
+
+	"github.com/quarrystone/tamp/internal/proof/known"
 )
 
 // A copy of the bucket has a merge's commit and its inputs, but not yet its output.
@@ -45,11 +47,7 @@ func TestAReplayTakesThePlaceOfALostIngestAndHidesNoLaterWrite(t *testing.T) {
 	r.tamp("pause", "t")
 	r.write("t", 1, 5) // Batch 5 overwrites a key of batch 2.
 	lost := r.liveFiles("t")[1]
-	r.awaitShipped()
-	r.takeDisks()
-	r.store.remove(lost)
-	r.boot(nil)
-	r.tamp(r.restore("latest", r.store, "--allow-missing")...)
+	r.restoreLacking(lost)
 
 	report, err := r.run("", "salvage")
 	if err == nil || !strings.Contains(report, `sequence 2 of producer "p"`) || strings.Count(report, "sequence 2") != strings.Count(report, "of producer") {
@@ -62,6 +60,45 @@ func TestAReplayTakesThePlaceOfALostIngestAndHidesNoLaterWrite(t *testing.T) {
 		t.Errorf("after two replays the table has the files %q, want 5", files)
 	}
 	r.awaitUnreadable(false)
+}
+
+// loseAMergedIngest restores a copy that lacks both batch 2 of table "t" and the output that it was merged into.
+func loseAMergedIngest(t *testing.T) *rig {
+	r := start(t, oneNode)
+	r.write(r.createTable("t"), 1, 2)
+	r.tamp("pause", "t", "--deleting")
+	ingest := r.liveFiles("t")[1]
+	r.merge("t")
+	r.restoreLacking(append(r.liveFiles("t"), ingest)...)
+	return r
+}
+
+func (r *rig) restoreLacking(paths ...string) {
+	r.awaitShipped()
+	r.takeDisks()
+	r.store.remove(paths...)
+	r.boot(nil)
+	r.tamp(r.restore("latest", r.store, "--allow-missing")...)
+}
+
+func TestAReplayWhoseRowsAreLostIsNotCalledADuplicate(t *testing.T) {
+	for _, giveUp := range []string{"rebuild", "remove-file"} {
+		t.Run(giveUp, func(t *testing.T) {
+			r := loseAMergedIngest(t)
+			r.wantRefusedPut("sequence used", "t", 2)
+			if giveUp == "rebuild" {
+				r.tamp("table", "rebuild", "t", "--accept-data-loss")
+				r.wantRows("t", 1)
+			} else {
+				r.tamp("table", "remove-file", "t", r.liveFiles("t")[0], "--yes", "--force")
+			}
+			r.wantRefusedPut("sequence used", "t", 2)
+		})
+	}
+}
+
+func TestKnownBugAReplayDoesNotBringBackAnIngestThatWasMerged(t *testing.T) {
+	known.Bug(t, loseAMergedIngest(t).put("t", 2))
 }
 
 func (o operator) awaitUnreadable(want bool) {
