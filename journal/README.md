@@ -195,6 +195,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Checks judged again](checks-judged-again.md) | Which excuses of the checks still hold? |
 | [Stalls, tried again](stalls-tried-again.md) | Which stalls have a fix? |
 | [Weakened promises](weakened-promises.md) | Which have their words back, and what keeps the others open? |
+| [The baseline of large files](baseline-of-large-files.md) | What do large files and bad days cost before any work on them? |
 
 ## Bugs
 
