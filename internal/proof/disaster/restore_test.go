@@ -195,12 +195,11 @@ func (r *rig) awaitLinks(n int) {
 }
 
 func (r *rig) unknownAmong(paths []string) (unknown []string) {
-	node := servertest.Dial(r.t, r.addresses[0])
 	for _, path := range paths {
 		name, _ := rules.ParsePath("tamp", path)
-		found, err := node.FindUnknown(r.ctx, &tampv1.FindUnknownRequest{TableId: uint64(name.Table), Paths: []string{path}})
+		found, err := r.Client.FindUnknown(r.ctx, uint64(name.Table), []string{path})
 		must(r.t, err)
-		unknown = append(unknown, found.GetPaths()...)
+		unknown = append(unknown, found...)
 	}
 	return unknown
 }
