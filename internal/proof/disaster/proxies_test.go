@@ -331,6 +331,9 @@ func TestNoAnswerOfAProxyEndsAnOfferOfChecks(t *testing.T) {
 		lease, large := ingest.Lease.Lease, make([]byte, 300<<10)
 		r.await("a check", func() bool {
 			result := resultOf(lease, 1)
+			if job := lease.GetJob(); job != nil {
+				result.InputsHash = job.InputsHash()
+			}
 			file := result.Runs[0].Files[0]
 			file.Bytes, file.Checksum = uint64(len(large)), new(crc32.Checksum(large, crc32.MakeTable(crc32.Castagnoli)))
 			r.store.put(contents{file.Path: large})
@@ -439,4 +442,22 @@ func initAtLastLevel(t *testing.T) func(context.Context, *local.Cluster) error {
 		}
 		return err
 	}
+}
+
+func TestNoAnswerOfAProxyMisleadsTheResumingOfDroppedTables(t *testing.T) {
+	eachCostlyFault(t, func(t *testing.T, lie func(*proxy.Proxy)) {
+		r := start(t, oneNode)
+		backup := r.tamp("backup", "create")
+		r.write(r.createTable("t"), 1, 1)
+		r.goBackTo(backup)
+		r.await("status to count the table", func() bool { return r.totals().GetPausedDroppedTables() == 1 })
+		p, c := r.behindProxy(r.addresses[0])
+		lie(p)
+		_, err := c.ResumeDropped(r.ctx, "")
+		if err != nil { // The proxy lies once, and a repeat is safe.
+			_, err = c.ResumeDropped(r.ctx, "")
+		}
+		left, leftErr := r.Client.ResumeDropped(r.ctx, "")
+		r.wantAnswer("ResumeDropped", errors.Join(err, leftErr), left == 0)
+	})
 }
