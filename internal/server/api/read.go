@@ -209,7 +209,7 @@ func (s *Service) readShard(ctx context.Context, shard uint32, f func(*catalog.C
 // withTables is readShard for a list of tables. A shard that awaits a takeover may have yet to get them.
 func (s *Service) withTables(ctx context.Context, shard uint32, f func(*catalog.Catalog)) error {
 	var refusal *wire.Outcome
-	err := s.readShard(ctx, shard, func(c *catalog.Catalog) {
+	err := s.readLeased(ctx, shard, func(c *catalog.Catalog) {
 		if refusal = cmp.Or(c.RefuseNames(), c.RefuseIfStale()); refusal == nil {
 			f(c)
 		}
@@ -227,7 +227,7 @@ func (s *Service) withTable(ctx context.Context, shard uint32, name string, f fu
 	}
 	var refusal *wire.Outcome
 	var damage error
-	err := s.readShard(ctx, shard, func(c *catalog.Catalog) {
+	err := s.readLeased(ctx, shard, func(c *catalog.Catalog) {
 		t := c.Table(name)
 		switch refusal = cmp.Or(c.RefuseRead(), c.RefuseIfStale()); {
 		case refusal != nil:

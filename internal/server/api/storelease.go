@@ -1,17 +1,42 @@
 package api
 
 import (
+	"context"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/door"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
 // A plain call about a token waits this long for the store lease, before its caller is told why.
 const storeLeasePatience = 3 * time.Second
+
+// A read waits this long for its replica's store lease, and asks this often.
+const readLeasePatience, readLeaseEvery = time.Second, 20 * time.Millisecond
+
+// readLeased is readShard, but first waits a moment for a store lease, as a leader does with a command. A replica that has
+// just started, or whose look is a little late, then refuses nobody.
+func (s *Service) readLeased(ctx context.Context, shard uint32, f func(*catalog.Catalog)) error {
+	for began := time.Now(); ; {
+		var waits bool
+		err := s.readShard(ctx, shard, func(c *catalog.Catalog) {
+			if waits = c.RefuseIfStale() != nil && c.RefuseBeforeFirstLook() == nil && time.Since(began) < readLeasePatience; !waits {
+				f(c)
+			}
+		})
+		if err != nil || !waits {
+			return err
+		}
+		if !(chores.Machine{}).Sleep(ctx, readLeaseEvery) {
+			return ctx.Err()
+		}
+	}
+}
 
 // explainStoreLease returns an error if a commit, a renewal or a release has no outcome, and its shard has no store lease.
 // Leaders never refuse those, since they may yet apply. So the error, like any other, says only to send them again.
