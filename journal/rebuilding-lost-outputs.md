@@ -39,7 +39,7 @@ The commit path gains one look at a record, for results that name a producer.
 - A lost ingest that was already merged is named by its path only. The catalog has no digest for garbage, so no replay can be matched with it.
   At first such a replay was called a duplicate, although its rows were gone. Now a replay hears *sequence used* while it overlaps a given-up file and has no live twin. Once rows are given up, the table forgets its producers' earlier commits, with the same effect.
 - A replay does not take a lost file's place after a drop of columns, which changes its digest. Nor does it if only some of its files are lost and the commit is too old to compare.
-- Where a backup keeps some of a merge's inputs, their order among the others is inferred from the backups that name them, and then from their tokens. A wrong order fails the digest in a newest-wins table. In an append-only table it can only reorder rows with equal keys.
+- Where a backup keeps some of a merge's inputs, their order among the others is inferred from the backups that name them, and then from their tokens. A wrong order fails the digest in a newest-wins table. The rebuild then tries up to 64 orders, and takes no result that does not match, even with consent. In an append-only table it can only reorder rows with equal keys.
 - Inputs that the catalog has deleted, and that a rolled-back store has again, are in no record. `remove-file` names them.
 - Only the built-in formats are merged, and only files with a digest can match.
 
@@ -48,3 +48,4 @@ The commit path gains one look at a record, for results that name a producer.
 The first trace built a token's prefix without its lane letter, so no output found its merge. The test of the planner used made-up paths, and passed. The run on real processes failed.
 
 Inputs were first ordered by token alone. A client takes tokens in blocks, so a later write can have an earlier token, and the digest refused the result.
+Ordering by backups first was still wrong in 2 of about 90 random histories, and consent then brought overwritten values back. Kept records now stay in their stored order, and other orders are tried.

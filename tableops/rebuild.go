@@ -48,6 +48,8 @@ type RebuiltFile struct {
 	Exact bool
 	// Obstacle says why the file could not be rebuilt exactly. It is "" if it was, or in a dry run if nothing is seen to prevent it.
 	Obstacle string
+	// Refused is set if AcceptDataLoss alone would not change that.
+	Refused bool
 	// Survivors are the paths of the ancestors that are in the store, and Lost those of the ancestors whose rows are nowhere.
 	Survivors, Lost []string
 	// Ingests are the commits of producers that match a file which has no ancestors. A replay of one takes the file's place.
@@ -107,6 +109,10 @@ type rebuild struct {
 	store *s3store.Store
 	table *tampv1.Table
 	cell  *tampv1.Run
+	// found has the ancestors that were looked for. Nil stands for one that is not in the store.
+	found map[string]*tampv1.File
+	// mismatched is set if the last try gave other rows.
+	mismatched bool
 }
 
 func (r *rebuild) run(ctx context.Context) error {
@@ -120,7 +126,30 @@ func (r *rebuild) run(ctx context.Context) error {
 		r.Obstacle = "Tamp has no file that it was merged from"
 		return nil
 	}
-	plan, found, err := r.plan(ctx, trace)
+	r.found = map[string]*tampv1.File{}
+	tries := 0
+	for guess := range ancestry.Orders(trace) {
+		r.Obstacle, r.mismatched = "", false
+		if err := r.try(ctx, guess); err != nil {
+			return err
+		}
+		// In an append-only table, the order changes no digest.
+		if tries++; r.New != nil || !r.mismatched || !r.newestWins() || tries == maxOrdersTried {
+			break
+		}
+	}
+	return nil
+}
+
+// A rebuild merges a file's ancestors in at most this many orders.
+const maxOrdersTried = 64
+
+func (r *rebuild) newestWins() bool {
+	return r.table.Spec.MergeRule == tampv1.MergeRule_MERGE_RULE_NEWEST_WINS
+}
+
+func (r *rebuild) try(ctx context.Context, trace *tampv1.FileTrace) error {
+	plan, err := r.plan(ctx, trace)
 	if err != nil {
 		return err
 	}
@@ -138,7 +167,7 @@ func (r *rebuild) run(ctx context.Context) error {
 		return nil
 	}
 	// The lost ancestors may have no row that the file kept, so it is worth a try even without them.
-	err = r.mergeAndCommit(ctx, f, r.runsOf(plan.Inputs, found), r.refusalOfInexact(trace, plan))
+	err = r.mergeAndCommit(ctx, f, r.runsOf(plan.Inputs), r.refusalOfInexact(trace, plan))
 	if bad, ok := errors.AsType[*worker.BadInputError](err); ok {
 		r.Obstacle = fmt.Sprintf("its ancestor %q cannot be merged: %v", bad.Path, bad.Err)
 		return nil
@@ -154,9 +183,9 @@ func (r *rebuild) lostAncestors() string {
 }
 
 // plan looks in the store for the ancestors that it needs, a generation at a time. It takes one that it has not yet
-// looked for to be there, so it plans again until none of those is left. In the map, nil stands for a file that is not there.
-func (r *rebuild) plan(ctx context.Context, trace *tampv1.FileTrace) (ancestry.Plan, map[string]*tampv1.File, error) {
-	found := map[string]*tampv1.File{}
+// looked for to be there, so it plans again until none of those is left.
+func (r *rebuild) plan(ctx context.Context, trace *tampv1.FileTrace) (ancestry.Plan, error) {
+	found := r.found
 	for {
 		var unknown []string
 		plan := ancestry.Of(r.Old.Path, trace, func(path string) bool {
@@ -167,7 +196,7 @@ func (r *rebuild) plan(ctx context.Context, trace *tampv1.FileTrace) (ancestry.P
 			return !known || file != nil
 		})
 		if slices.Sort(unknown); len(unknown) == 0 {
-			return plan, found, nil
+			return plan, nil
 		}
 		unknown = slices.Compact(unknown)
 		files := make([]*tampv1.File, len(unknown))
@@ -180,7 +209,7 @@ func (r *rebuild) plan(ctx context.Context, trace *tampv1.FileTrace) (ancestry.P
 			})
 		}
 		if err := group.Wait(); err != nil {
-			return plan, nil, err
+			return plan, err
 		}
 		for i, path := range unknown {
 			found[path] = files[i]
@@ -217,9 +246,9 @@ func (r *rebuild) describe(ctx context.Context, path string) (*tampv1.File, erro
 }
 
 // runsOf leaves out the ancestors that have no key in the lost file's range. Each of the others is a run of its own.
-func (r *rebuild) runsOf(paths []string, found map[string]*tampv1.File) (runs []*tampv1.Run) {
+func (r *rebuild) runsOf(paths []string) (runs []*tampv1.Run) {
 	for _, path := range paths {
-		if f := found[path]; r.keys().Overlaps(f.MinKey, f.MaxKey) {
+		if f := r.found[path]; r.keys().Overlaps(f.MinKey, f.MaxKey) {
 			runs = append(runs, &tampv1.Run{Partition: r.cell.Partition, Window: r.cell.Window, Position: uint64(len(runs) + 1), Files: []*tampv1.File{f}})
 		}
 	}
@@ -235,6 +264,8 @@ func (r *rebuild) refusalOfInexact(trace *tampv1.FileTrace, plan ancestry.Plan) 
 	switch {
 	case trace.Truncated:
 		return "it has more ancestors than Tamp can trace"
+	case r.newestWins() && plan.OrderGuessed:
+		return "the order of its ancestors is not known, so overwritten values may show again"
 	case len(plan.SetAside) > 0 && len(plan.Lost) > 0:
 		return fmt.Sprintf("%q may have rows that the result lacks", plan.SetAside[0])
 	case r.table.LastDeletion > 0 && !r.UndoDeletions:
@@ -262,12 +293,12 @@ func (r *rebuild) mergeAndCommit(ctx context.Context, f format.Format, inputs []
 	}
 	how := tampv1.Rebuild_REBUILD_EXACT
 	if !hasSameRows(r.Old, file) {
-		how, r.Obstacle = tampv1.Rebuild_REBUILD_INEXACT, r.describeMismatch(file)
-		if r.mayRepeatRows(file) {
-			refusalOfInexact = "it has more rows than the file had, so some may be there twice"
+		how, r.Obstacle, r.mismatched = tampv1.Rebuild_REBUILD_INEXACT, r.describeMismatch(file), true
+		if r.hasRowsTooMany(file) {
+			refusalOfInexact = "it has more rows than the file had, so some may be repeated or outdated"
 		}
-		if r.AcceptDataLoss && refusalOfInexact != "" {
-			r.Obstacle += ". The result was not taken, because " + refusalOfInexact
+		if r.Refused = file == nil || refusalOfInexact != ""; refusalOfInexact != "" {
+			r.Obstacle += ". The result is not taken even with consent, because " + refusalOfInexact
 		}
 		if file == nil || !r.AcceptDataLoss || refusalOfInexact != "" {
 			return nil
@@ -283,11 +314,11 @@ func (r *rebuild) mergeAndCommit(ctx context.Context, f format.Format, inputs []
 	return nil
 }
 
-// mayRepeatRows reports whether a result has rows too many in a table where nothing removes any. That happens if
-// an ancestor descends from another through a merge that the catalog has forgotten.
-func (r *rebuild) mayRepeatRows(file *tampv1.File) bool {
-	keepsAll := r.table.Spec.MergeRule == tampv1.MergeRule_MERGE_RULE_APPEND_ONLY && r.table.LastDeletion == 0 && r.table.Spec.Downsampling == nil
-	return keepsAll && file.GetRows() > r.Old.Rows
+// hasRowsTooMany reports whether a result has more rows than the lost file, with nothing to explain that. It happens if
+// an ancestor descends from another through a merge that the catalog has forgotten, or if they are out of order.
+func (r *rebuild) hasRowsTooMany(file *tampv1.File) bool {
+	explained := r.table.LastDeletion > 0 || r.table.Spec.Downsampling != nil || r.newestWins() && len(r.Lost) > 0
+	return !explained && file.GetRows()-file.GetTombstones() > r.Old.Rows
 }
 
 func (r *rebuild) describeMismatch(file *tampv1.File) string {

@@ -140,6 +140,44 @@ func TestAnOutputIsRebuiltFromInputsOfWhichABackupKeepsSome(t *testing.T) {
 	requireRows(t, table, "a=2", "b=1")
 }
 
+func TestInputsThatSeveralBackupsKeepStayInOrder(t *testing.T) {
+	table, c := newMergedTable(t, tampv1.MergeRule_MERGE_RULE_NEWEST_WINS, 0), startCluster().Client
+	must(c.AlterTable(t.Context(), &tampv1.AlterTableRequest{Table: table, Policy: &tampv1.Policy{OwnPlanner: new(true)}}))
+	mergeOldest := func(runs int) {
+		must(c.AlterTable(t.Context(), &tampv1.AlterTableRequest{Table: table, MergingPaused: new(false)}))
+		listed := must(c.List(t.Context(), &tampv1.ListFilesRequest{Table: table}))
+		must(c.SubmitJob(t.Context(), table, listed.Runs[:runs]...))
+		for must(c.GetTable(t.Context(), table)).Jobs > 0 {
+			time.Sleep(20 * time.Millisecond)
+		}
+	}
+	// The oldest run is a merge's output, which only the second backup has. The first has the newer run.
+	write(t, table, "a=1")
+	write(t, table, "a=2")
+	write(t, table, "a=3")
+	must(c.CreateBackup(t.Context()))
+	mergeOldest(2)
+	must(c.CreateBackup(t.Context()))
+	write(t, table, "b=4")
+	mergeOldest(3)
+	lose(liveFiles(t, table)[0])
+	requireRebuilt(t, table, 1)
+	requireRows(t, table, "a=3", "b=4")
+}
+
+func TestConsentTakesNoResultWhoseOrderIsAGuess(t *testing.T) {
+	table := newMergedTable(t, tampv1.MergeRule_MERGE_RULE_NEWEST_WINS, 0)
+	write(t, table, "a=1")
+	must(startCluster().Client.CreateBackup(t.Context()))
+	write(t, table, "a=2")
+	gone := write(t, table, "b=3")
+	lose(mergeAll(t, table)[0])
+	lose(gone)
+	if got := must(startCluster().Rebuild(t.Context(), tableops.RebuildOptions{Table: table, AcceptDataLoss: true}))[0]; got.New != nil || !got.Refused {
+		t.Fatalf("the rebuild reports %+v", got)
+	}
+}
+
 func TestALostParquetOutputIsRebuilt(t *testing.T) {
 	table := newParquetTable()
 	must(startCluster().Client.AlterTable(t.Context(), &tampv1.AlterTableRequest{Table: table, MergingPaused: new(true), DeletingPaused: new(true)}))

@@ -86,6 +86,9 @@ func printRebuilt(out *console, table string, f tableops.RebuiltFile) {
 	case f.New != nil && len(f.Lost) > 0:
 		say("  Write the rows of those again, with a new sequence or none.")
 	case f.New != nil:
+	case f.Refused:
+		name("Kept ancestor", f.Survivors)
+		say(`  Do not remove the file before you have saved the rows of those. See "Rebuilding a file" in docs/data.md.`)
 	case len(f.Survivors) > 0:
 		name("Kept ancestor", f.Survivors)
 		say(`  Put back what is lost, and repeat this. Or, to keep the rows that survive, run "tamp table rebuild %s --accept-data-loss".`, table)

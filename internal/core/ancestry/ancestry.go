@@ -9,6 +9,8 @@
 package ancestry
 
 import (
+	"iter"
+	"slices"
 	"strings"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -22,6 +24,8 @@ type Plan struct {
 	Lost []string
 	// SetAside are in the store, and are left out because their own ancestors are read.
 	SetAside []string
+	// OrderGuessed is set if no record gives the whole order of the inputs.
+	OrderGuessed bool
 }
 
 type planner struct {
@@ -49,6 +53,29 @@ func Of(path string, trace *tampv1.FileTrace, has func(path string) bool) Plan {
 	}
 }
 
+// Orders yields a trace, and then the same with each combination of its merges' other orders.
+func Orders(trace *tampv1.FileTrace) iter.Seq[*tampv1.FileTrace] {
+	return func(yield func(*tampv1.FileTrace) bool) {
+		choices, merges := make([]int, len(trace.GetMerges())), slices.Clone(trace.GetMerges())
+		for yield(&tampv1.FileTrace{Merges: slices.Clone(merges), Truncated: trace.GetTruncated()}) {
+			// This counts as an odometer does, with a wheel for each merge.
+			i := 0
+			for ; i < len(merges) && choices[i] == len(trace.Merges[i].OtherOrders); i++ {
+				choices[i], merges[i] = 0, trace.Merges[i]
+			}
+			if i == len(merges) {
+				return
+			}
+			first := trace.Merges[i]
+			merges[i] = &tampv1.PastMerge{Prefix: first.Prefix, OrderGuessed: true}
+			for _, index := range first.OtherOrders[choices[i]].Indexes {
+				merges[i].Inputs = append(merges[i].Inputs, first.Inputs[index])
+			}
+			choices[i]++
+		}
+	}
+}
+
 // makerOf returns the merge that wrote a file, or nil. A token's prefix ends with the first dash of the file's name.
 func (p *planner) makerOf(path string) *tampv1.PastMerge {
 	name := strings.LastIndexByte(path, '/') + 1
@@ -69,6 +96,7 @@ func (p *planner) visit(path string, plan *Plan, visited map[*tampv1.PastMerge]b
 	}
 	if !visited[maker] {
 		visited[maker], p.opened[maker] = true, true
+		plan.OrderGuessed = plan.OrderGuessed || maker.GetOrderGuessed()
 		for _, input := range maker.GetInputs() {
 			p.visit(input, plan, visited)
 		}

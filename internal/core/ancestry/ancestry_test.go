@@ -30,8 +30,8 @@ func TestAPlanReadsEachRowOnce(t *testing.T) {
 		{"5-w 3-x 3-y 2-b", "1-a 4-c", "2-b", ""},
 	} {
 		got := Of("t/6-z", trace, func(path string) bool { return !slices.Contains(paths(c.missing), path) })
-		if want := (Plan{paths(c.inputs), paths(c.lost), paths(c.setAside)}); !reflect.DeepEqual(got, want) {
-			t.Errorf("without %q, the plan is %q, want %q", c.missing, got, want)
+		if want := (Plan{paths(c.inputs), paths(c.lost), paths(c.setAside), false}); !reflect.DeepEqual(got, want) {
+			t.Errorf("without %q, the plan is %v, want %v", c.missing, got, want)
 		}
 	}
 }

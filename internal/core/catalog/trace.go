@@ -14,6 +14,9 @@ import (
 // A trace names about this many ancestors at most, which keeps it within one message.
 const maxTracedFiles = 20_000
 
+// It offers at most this many other orders of one merge's inputs.
+const maxGuesses = 16
+
 type ancestor struct {
 	origin Origin
 	name   string
@@ -22,6 +25,8 @@ type ancestor struct {
 }
 
 const noBackup = math.MaxUint64
+
+func isKept(backup uint64) bool { return backup != 0 && backup != noBackup }
 
 // An age orders files by their first rows. Tokens alone would not do, since a block's tokens are used long after their issue.
 type age struct{ backup, counter uint64 }
@@ -52,7 +57,9 @@ func (im *Image) Trace(path string) *tampv1.FileTrace {
 			continue
 		}
 		merge := &tampv1.PastMerge{Prefix: im.path(output.origin, rules.MarkOf(output.name))}
-		for _, in := range merges.inputsOf(output.origin, ages) {
+		inputs := merges.inputsOf(output.origin, ages, 0)
+		merge.OrderGuessed, merge.OtherOrders = len(merges[output.origin]) > 1, merges.otherOrders(output.origin, ages, inputs)
+		for _, in := range inputs {
 			if merge.Inputs = append(merge.Inputs, im.path(in.origin, in.name)); !seen[in.origin] {
 				queue, seen[in.origin] = append(queue, in), true
 			}
@@ -77,7 +84,12 @@ func (im *Image) removalsIn(cell Cell) removals {
 		for from, name := range files {
 			list = append(list, ancestor{from, name, backup})
 		}
-		found[by.From] = append(found[by.From], list)
+		// The records that backups keep of one merge were written in the order of its inputs.
+		if lists := found[by.From]; len(lists) > 0 && isKept(backup) && isKept(lists[len(lists)-1][0].backup) {
+			lists[len(lists)-1] = append(lists[len(lists)-1], list...)
+		} else if len(list) > 0 {
+			found[by.From] = append(lists, list)
+		}
 	}
 	for record := range im.unneeded.All {
 		add(record.By, record.Files, 0) // Imports are a table's first files.
@@ -92,16 +104,49 @@ func (im *Image) removalsIn(cell Cell) removals {
 	return found
 }
 
+// otherOrders returns the other ways to interleave a merge's lists, for a rebuild to try against the digest.
+func (r removals) otherOrders(token Origin, ages map[Origin]age, first []ancestor) (orders []*tampv1.InputOrder) {
+	if len(r[token]) < 2 {
+		return nil
+	}
+	indexes, tried := map[ancestor]uint32{}, [][]ancestor{first}
+	for i, in := range first {
+		indexes[in] = uint32(i)
+	}
+	for guess := 1; guess <= min(len(first)+1, maxGuesses); guess++ {
+		inputs := r.inputsOf(token, ages, guess)
+		if slices.ContainsFunc(tried, func(other []ancestor) bool { return slices.Equal(other, inputs) }) {
+			continue
+		}
+		order := &tampv1.InputOrder{}
+		for _, in := range inputs {
+			order.Indexes = append(order.Indexes, indexes[in])
+		}
+		orders, tried = append(orders, order), append(tried, inputs)
+	}
+	return orders
+}
+
 // inputsOf joins a merge's lists. No record says how they interleave, so it goes by the age of each input's first rows.
-// If that is wrong in a newest-wins table, the rebuilt file has another digest, and is refused.
-func (r removals) inputsOf(token Origin, ages map[Origin]age) (inputs []ancestor) {
-	lists := slices.Clone(r[token])
+// Where the same backup was the first to have those, guess 0 goes by their tokens. Guess n lets the first list win n-1 such ties,
+// and lose the rest. If the order is wrong in a newest-wins table, the rebuilt file has another digest, and is refused.
+func (r removals) inputsOf(token Origin, ages map[Origin]age, guess int) (inputs []ancestor) {
+	lists, wins := slices.Clone(r[token]), guess-1
 	for {
 		if lists = slices.DeleteFunc(lists, func(list []ancestor) bool { return len(list) == 0 }); len(lists) == 0 {
 			return inputs
 		}
-		slices.SortStableFunc(lists, func(a, b []ancestor) int { return r.ageOf(a[0], ages).compare(r.ageOf(b[0], ages)) })
-		inputs, lists[0] = append(inputs, lists[0][0]), lists[0][1:]
+		next := 0
+		for i := 1; i < len(lists); i++ {
+			a, b := r.ageOf(lists[i][0], ages), r.ageOf(lists[next][0], ages)
+			switch isTie := guess > 0 && a.backup == b.backup; {
+			case isTie && wins > 0:
+				wins--
+			case isTie || a.compare(b) < 0:
+				next = i
+			}
+		}
+		inputs, lists[next] = append(inputs, lists[next][0]), lists[next][1:]
 	}
 }
 

@@ -197,7 +197,10 @@ type PastMerge struct {
 	// The paths of the merge's outputs start with this.
 	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// The inputs that Tamp has not deleted, oldest first.
-	Inputs        []string `protobuf:"bytes,2,rep,name=inputs,proto3" json:"inputs,omitempty"`
+	Inputs []string `protobuf:"bytes,2,rep,name=inputs,proto3" json:"inputs,omitempty"`
+	// If a backup keeps only some inputs, no record has their whole order, and that above is a guess. These are other guesses.
+	OtherOrders   []*InputOrder `protobuf:"bytes,3,rep,name=other_orders,json=otherOrders,proto3" json:"other_orders,omitempty"`
+	OrderGuessed  bool          `protobuf:"varint,4,opt,name=order_guessed,json=orderGuessed,proto3" json:"order_guessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,6 +249,65 @@ func (x *PastMerge) GetInputs() []string {
 	return nil
 }
 
+func (x *PastMerge) GetOtherOrders() []*InputOrder {
+	if x != nil {
+		return x.OtherOrders
+	}
+	return nil
+}
+
+func (x *PastMerge) GetOrderGuessed() bool {
+	if x != nil {
+		return x.OrderGuessed
+	}
+	return false
+}
+
+type InputOrder struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Indexes into inputs, oldest first.
+	Indexes       []uint32 `protobuf:"varint,1,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InputOrder) Reset() {
+	*x = InputOrder{}
+	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InputOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InputOrder) ProtoMessage() {}
+
+func (x *InputOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InputOrder.ProtoReflect.Descriptor instead.
+func (*InputOrder) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_rebuild_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *InputOrder) GetIndexes() []uint32 {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
 type PastIngest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Producer      string                 `protobuf:"bytes,1,opt,name=producer,proto3" json:"producer,omitempty"`
@@ -256,7 +318,7 @@ type PastIngest struct {
 
 func (x *PastIngest) Reset() {
 	*x = PastIngest{}
-	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[3]
+	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -268,7 +330,7 @@ func (x *PastIngest) String() string {
 func (*PastIngest) ProtoMessage() {}
 
 func (x *PastIngest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[3]
+	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -281,7 +343,7 @@ func (x *PastIngest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastIngest.ProtoReflect.Descriptor instead.
 func (*PastIngest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_rebuild_proto_rawDescGZIP(), []int{3}
+	return file_proto_tamp_v1_rebuild_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PastIngest) GetProducer() string {
@@ -309,7 +371,7 @@ type UnreadableTable struct {
 
 func (x *UnreadableTable) Reset() {
 	*x = UnreadableTable{}
-	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[4]
+	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +383,7 @@ func (x *UnreadableTable) String() string {
 func (*UnreadableTable) ProtoMessage() {}
 
 func (x *UnreadableTable) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[4]
+	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +396,7 @@ func (x *UnreadableTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnreadableTable.ProtoReflect.Descriptor instead.
 func (*UnreadableTable) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_rebuild_proto_rawDescGZIP(), []int{4}
+	return file_proto_tamp_v1_rebuild_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *UnreadableTable) GetName() string {
@@ -362,10 +424,15 @@ const file_proto_tamp_v1_rebuild_proto_rawDesc = "" +
 	"\tFileTrace\x12*\n" +
 	"\x06merges\x18\x01 \x03(\v2\x12.tamp.v1.PastMergeR\x06merges\x12\x1c\n" +
 	"\ttruncated\x18\x02 \x01(\bR\ttruncated\x12-\n" +
-	"\aingests\x18\x03 \x03(\v2\x13.tamp.v1.PastIngestR\aingests\";\n" +
+	"\aingests\x18\x03 \x03(\v2\x13.tamp.v1.PastIngestR\aingests\"\x98\x01\n" +
 	"\tPastMerge\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
-	"\x06inputs\x18\x02 \x03(\tR\x06inputs\"D\n" +
+	"\x06inputs\x18\x02 \x03(\tR\x06inputs\x126\n" +
+	"\fother_orders\x18\x03 \x03(\v2\x13.tamp.v1.InputOrderR\votherOrders\x12#\n" +
+	"\rorder_guessed\x18\x04 \x01(\bR\forderGuessed\"&\n" +
+	"\n" +
+	"InputOrder\x12\x18\n" +
+	"\aindexes\x18\x01 \x03(\rR\aindexes\"D\n" +
 	"\n" +
 	"PastIngest\x12\x1a\n" +
 	"\bproducer\x18\x01 \x01(\tR\bproducer\x12\x1a\n" +
@@ -391,23 +458,25 @@ func file_proto_tamp_v1_rebuild_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_tamp_v1_rebuild_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_proto_tamp_v1_rebuild_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_proto_tamp_v1_rebuild_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_proto_tamp_v1_rebuild_proto_goTypes = []any{
 	(Rebuild)(0),             // 0: tamp.v1.Rebuild
 	(*TraceFileRequest)(nil), // 1: tamp.v1.TraceFileRequest
 	(*FileTrace)(nil),        // 2: tamp.v1.FileTrace
 	(*PastMerge)(nil),        // 3: tamp.v1.PastMerge
-	(*PastIngest)(nil),       // 4: tamp.v1.PastIngest
-	(*UnreadableTable)(nil),  // 5: tamp.v1.UnreadableTable
+	(*InputOrder)(nil),       // 4: tamp.v1.InputOrder
+	(*PastIngest)(nil),       // 5: tamp.v1.PastIngest
+	(*UnreadableTable)(nil),  // 6: tamp.v1.UnreadableTable
 }
 var file_proto_tamp_v1_rebuild_proto_depIdxs = []int32{
 	3, // 0: tamp.v1.FileTrace.merges:type_name -> tamp.v1.PastMerge
-	4, // 1: tamp.v1.FileTrace.ingests:type_name -> tamp.v1.PastIngest
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	5, // 1: tamp.v1.FileTrace.ingests:type_name -> tamp.v1.PastIngest
+	4, // 2: tamp.v1.PastMerge.other_orders:type_name -> tamp.v1.InputOrder
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_rebuild_proto_init() }
@@ -421,7 +490,7 @@ func file_proto_tamp_v1_rebuild_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_tamp_v1_rebuild_proto_rawDesc), len(file_proto_tamp_v1_rebuild_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
