@@ -49,3 +49,4 @@ The first trace built a token's prefix without its lane letter, so no output fou
 
 Inputs were first ordered by token alone. A client takes tokens in blocks, so a later write can have an earlier token, and the digest refused the result.
 Ordering by backups first was still wrong in 2 of about 90 random histories, and consent then brought overwritten values back. Kept records now stay in their stored order, and other orders are tried.
+One of 24 random histories, with two backups and merges of several outputs, still fails to match. Its cause is not traced. Its result is now refused.
