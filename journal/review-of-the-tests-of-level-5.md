@@ -1,7 +1,7 @@
 # A review of the tests of level 5
 
 **Problem.** The fixes of level 5 changed many fault tests, checkers and rigs. A changed fault test must be as strict as the old one.
-A model that wrote none of those changes reviewed them, from cea13d4a to db422775.
+A model that wrote none of those changes reviewed them, from cea13d4a to b6768fad.
 
 **Method.** It read the differences, and compared the names of all tests at both commits.
 **Every verdict is by reading alone, unless its row says what was run.** No bug was planted, and no seed of the simulator was run.
@@ -25,6 +25,7 @@ The reviewer's own repairs have had no second review. It did not review the lab'
 | The simulator's outage for the store lease | Any time in which a leader says that it has no lease is excused from the time bounds. The lease must return within 4 s of the last hindrance, but its *end* needs no cause. A lease that ends at one slow request passes. With disasters, or in a storm, even the 4 s are not demanded. | Demand that looks have failed for half the lease, or that the store was wrong. Until then `TestABrownoutStopsNothing` and chaos's `kill-store` cover it. |
 | The simulator's `wentBack` | Once a restore to a past time is planned in a store, any backup there may lack any file that never came. That lasts for the whole run, even if the restore never starts. Only backups that were made in that store, with no rollback, must be marked as lacking files. | Excuse only the files that this restore gave up. |
 | The simulator's `isSole` | An input may be deleted once a sound rebuild was *sent*, though it may not commit. Only runs with a rebuilder are affected. | Wait for the commit. |
+| `TestARequestThatIsLostInSilenceDoesNotHoldUpTheLinks` | A lost write must now be followed under another name, by design. But any write to the shard's folder counts, though it may be only a claim or a piece. | Demand a settled link while the request is open. |
 | The checker's `EFFECT_WRONG_STORE` | An empty or old store excuses the time bounds until 5 s after it. That is by design at level 5, but it also holds below it, during `--last-release`, where there is no lease. | Give the checker the level. |
 
 ## Outdated by design, with a sound replacement
@@ -51,4 +52,5 @@ The reviewer's own repairs have had no second review. It did not review the lab'
 | Lost answers in the simulator, and `PutFresh` in the tests of hedging and retries | The faults are the same, and a new rule forbids writing a link again. |
 | Guarded commits and rebuilds in the checker | A conflict needs a cause, and a rebuild excuses only parts in its own cell. |
 | `--yes` in the scripts that replace cells | The refused commands have it too, so none fails merely for lack of consent. |
+| The disasters' `blockChain` and `unknownAmong` | The first lets only the check of init through. The second waits for the store lease, and demands the same answer. |
 | Resuming dropped tables, hashes of inputs, and the replay of released logs | They follow new rules, or check more. |
