@@ -14,6 +14,10 @@ There are three exceptions, each of which the table's own data or declaration sh
 
 Listings are refused in tables with [the safe defaults](../safe-defaults.md), and warn in others. Deletions, drops and replacements are refused in all.
 
+**What the first fix missed.** A range whose first and last window were the same passed as a window's name, unless the table was tied. With a declared hour, a deletion from 00:30 to 00:30 was done and kept its row.
+Now such a range is judged like any other once a length is declared, unless a listed partition has that very window (`TestOneWindowAloneIsRefusedIfItIsInsideAnother`).
+So in a table that mixes lengths, an empty short window cannot be listed or replaced alone while a window less than the greatest length before it has rows.
+
 **Options that lost.**
 
 - *Refuse windows that are off a grid.* It would stop writers, and cannot express months or zones.

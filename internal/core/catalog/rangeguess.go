@@ -19,7 +19,8 @@ const nearbyWindows = 8
 
 // mayStartInside reports whether a listing's range starts at a time, which can be inside a window.
 func (t *tableState) mayStartInside(filter *tampv1.ListFilesRequest) bool {
-	return t.isRange(cellsOf(filter)) && (Cell{Window: filter.GetMinWindow()}).Untimed() == 0
+	cells := cellsOf(filter)
+	return t.isRange(cells) && !t.isOneUntiedWindow(cells) && (Cell{Window: filter.GetMinWindow()}).Untimed() == 0
 }
 
 func (t *tableState) cellsNearStart(filter *tampv1.ListFilesRequest) *tampv1.Cells {

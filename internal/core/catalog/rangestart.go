@@ -60,11 +60,18 @@ func (im *Image) CheckRangeStart(filter *tampv1.ListFilesRequest) error {
 }
 
 // isRange reports whether some cells have a start that could be inside a window. One window alone is asked for by its name,
-// and only a tie shows that a name is impossible. A retention that gives no length says that windows are named by their end.
+// and only a length shows that a name is doubtful. A retention that gives no length says that windows are named by their end.
 func (t *tableState) isRange(cells *tampv1.Cells) bool {
 	start, end := runstore.WindowsOf(cells)
 	namedByEnd := t.retention != nil && t.windowSeconds() == 0
-	return start != math.MinInt64 && !namedByEnd && (start < end || start == end && t.cached.windowSeconds != 0)
+	return start != math.MinInt64 && !namedByEnd && (start < end || start == end && t.windowSeconds() != 0)
+}
+
+// isOneUntiedWindow reports whether some cells are of one window, in a table whose windows may overlap. Under a length of
+// six hours, 03:00 can then name an hourly window as well as be inside the window of 00:00.
+func (t *tableState) isOneUntiedWindow(cells *tampv1.Cells) bool {
+	start, end := runstore.WindowsOf(cells)
+	return start == end && t.cached.windowSeconds == 0
 }
 
 // cellsAroundStart returns the cells of a listing, and the earlier ones that JudgeListing looks at.
@@ -109,6 +116,9 @@ func (t *tableState) checkRangeStart(cells *tampv1.Cells) (err error) {
 		})
 		return err
 	}
+	if t.isOneUntiedWindow(cells) && t.hasWindowIn(cells.Partition, start, start) {
+		return nil
+	}
 	if first := t.firstToReach(start); first < start {
 		t.eachLiveCell(cells.Partition, first, start-1, func(earlier Cell) bool {
 			// A listing has all of a joined cell that it starts inside, and a removal has its own check of that.
@@ -128,15 +138,15 @@ func (t *tableState) eachLiveCell(partition *string, first, last int64, visit fu
 	})
 }
 
-func (t *tableState) hasWindowIn(partition string, first, last int64) (found bool) {
-	t.eachLiveCell(&partition, first, last, func(Cell) bool { found = true; return false })
+func (t *tableState) hasWindowIn(partition *string, first, last int64) (found bool) {
+	t.eachLiveCell(partition, first, last, func(Cell) bool { found = true; return false })
 	return found
 }
 
 // countsUpTo reports whether a window is a counter, such as a batch's number, that a range's start cannot be inside:
 // the start is too small to be a time, and the partition has that very number or the one before.
 func (t *tableState) countsUpTo(earlier Cell, start int64) bool {
-	return start < runstore.MinTimedWindow && t.hasWindowIn(earlier.Partition, start-1, start)
+	return start < runstore.MinTimedWindow && t.hasWindowIn(&earlier.Partition, start-1, start)
 }
 
 // endsEarly reports whether the calendar ends a window at a range's start, before the table's length has passed.
@@ -159,7 +169,7 @@ func (t *tableState) endsEarly(earlier Cell, start int64) bool {
 		return false
 	}
 	// Either the clocks changed, or the start is midnight in the next zone. Only this partition's own next window shows which.
-	return t.hasWindowIn(earlier.Partition, start, start)
+	return t.hasWindowIn(&earlier.Partition, start, start)
 }
 
 // zoneOfMonth returns the offset from UTC, in seconds, of the zone in which a time starts a month. If there is none, it is a day or more either way.

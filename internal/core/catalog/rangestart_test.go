@@ -153,3 +153,17 @@ func TestOnlyNewTablesAndClustersStartWithTheSafeDefaults(t *testing.T) {
 		}
 	}
 }
+
+// The windows are of up to six hours. One starts at midnight, and one at 03:00.
+func TestOneWindowAloneIsRefusedIfItIsInsideAnother(t *testing.T) {
+	t.Parallel()
+	const midnight, hour = 1_799_366_400, hourSeconds
+	c := addWindows(t, New(0, 1, nil), midnight, []int64{0, 3 * hour})
+	declareLength(t, c, 6*hour)
+	for offset, passes := range map[int64]bool{-1: true, 0: true, hour: false, 3 * hour: true, 9*hour - 1: false, 9 * hour: true} {
+		filter := &tampv1.ListFilesRequest{MinWindow: new(midnight + offset), MaxWindow: new(midnight + offset)}
+		if _, err := c.Table("t").ImageFor(filter).JudgeListing(filter); (err == nil) != passes {
+			t.Errorf("the window %d s after midnight: got %v", offset, err)
+		}
+	}
+}
