@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/iceberg/manifests"
 	"github.com/quarrystone/tamp/internal/iceberg/metadata"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -38,10 +39,7 @@ func requirementFailed(format string, args ...any) *failure {
 	return commitFailed("a requirement failed, and this request changed nothing: " + fmt.Sprintf(format, args...))
 }
 
-// appendsBlindly reports whether a table takes an engine's appends whatever has happened since that engine's load.
-func appendsBlindly(table *tampv1.Table) bool {
-	return table.GetSpec().GetIceberg().GetBlindAppends() || !table.GetSpec().GetSafeDefaults()
-}
+func appendsBlindly(table *tampv1.Table) bool { return rules.AppendsBlindly(table.GetSpec()) }
 
 // checkIdentity comes before all else, since nothing of a commit may reach another table than the one that was loaded.
 func (c *change) checkIdentity(table *tampv1.Table) error {

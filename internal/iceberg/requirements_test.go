@@ -99,6 +99,25 @@ func TestMainChangesOnlyByGuardedCommitsAndRemovals(t *testing.T) {
 	r.wants(http.StatusOK, "/t", onMain())
 }
 
+// A blind append is a plain ingest, so nothing tells afterwards whether an engine made it.
+func TestALoadFromBeforeAppendsBecameStrictIsStale(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, &tampv1.Iceberg{BlindAppends: true})
+	onMain := func() string {
+		return requiring(`"type":"assert-ref-snapshot-id","ref":"main","snapshot-id":%d`, r.load()["main"])
+	}
+	before := onMain()
+	ingest, err := r.admin.BeginIngest(t.Context(), "t")
+	r.check(err)
+	defer ingest.Close()
+	_, err = ingest.Commit(t.Context(), &tampv1.Run{Files: []*tampv1.File{{Path: ingest.Path("f.parquet"), Bytes: 1, Rows: 1, MaxKey: []byte{0xff}}}})
+	r.check(err)
+	_, err = r.admin.AlterTable(t.Context(), &tampv1.AlterTableRequest{Table: "t", Iceberg: &tampv1.IcebergChange{BlindAppends: new(false)}})
+	r.check(err)
+	r.wants(http.StatusConflict, "/t", before)
+	r.wants(http.StatusOK, "/t", onMain())
+}
+
 // The closed table stands for one that a catalog left when it died in the middle of a commit.
 func TestAStagedTableExistsOnlyFromItsCommit(t *testing.T) {
 	t.Parallel()

@@ -16,6 +16,10 @@ No fix can keep the promise that appends never conflict, since a scan reads only
 
 **Fix.** That promise is now a table's choice. By default the catalog [checks every requirement](../iceberg-requirements.md), and ignores merges and native appends.
 
+**What the first fix missed.** A blind append is a plain ingest. So an upsert that loaded the table before it, and committed after appends had become strict, still inserted the key again.
+Now the change to strict appends, by `tamp table alter` or `tamp upgrade defaults`, makes every load of an earlier version stale (`TestALoadFromBeforeAppendsBecameStrictIsStale`).
+To send blind appends as guarded ingests would not have covered those from before level 5. A blind append that is under way during the change can still commit after it, unguarded.
+
 **Cost.** pyiceberg's concurrent appends conflict, and it does not retry. An engine that does retry puts the same rows on the new parent with no new scan, as on any Iceberg table.
 
 **Tests.** `test_one_of_many_upserts_inserts_a_key`, `test_one_of_many_writers_adds_a_column`, `TestEveryKindOfRequirementIsChecked`, `TestMainChangesOnlyByGuardedCommitsAndRemovals`.

@@ -115,6 +115,7 @@ func (c *Catalog) alterTable(cmd *wire.Command, req *tampv1.AlterTableRequest) *
 	}
 	c.noteOptions(t, spec.GetFormatOptions(), extended)
 	needed, downsampling := t.cached.needs, t.spec.GetDownsampling()
+	c.noteStrictAppends(t, spec)
 	t.setSpec(spec)
 	c.noteNeeds(t, needed)
 	if req.GetDownsampling() != nil {

@@ -3,7 +3,9 @@ package catalog
 import (
 	"math"
 
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // A guarded ingest is one whose rows depend on what its writer has read, as an Iceberg engine's may. It names the version
@@ -46,6 +48,15 @@ func (c *Catalog) noteGuarded(t *Table, req *wire.Result) {
 // noteRemovedRows follows a change that may have taken rows from a table. What engines have read of it is then stale.
 func (c *Catalog) noteRemovedRows(t *Table) {
 	if t.spec.GetIceberg() != nil && t.changedIn == c.entries && c.Level() >= wire.Level5 {
+		t.guardedVersion = t.version
+	}
+}
+
+// noteStrictAppends comes before a table takes a new spec. If engines' appends are guarded only from now on, every earlier read is stale.
+// Suppose that an upsert reads version 5, and a blind append adds its key at version 6. That was a plain ingest, so nothing else would stop the upsert.
+func (c *Catalog) noteStrictAppends(t *Table, next *tampv1.TableSpec) {
+	isStrict := func(spec *tampv1.TableSpec) bool { return spec.GetIceberg() != nil && !rules.AppendsBlindly(spec) }
+	if !isStrict(t.spec) && isStrict(next) && c.Level() >= wire.Level5 {
 		t.guardedVersion = t.version
 	}
 }
