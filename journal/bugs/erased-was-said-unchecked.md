@@ -10,4 +10,8 @@
 
 **A rollback of the store.** The known issues said that a deletion stayed erased after one. It does not: it goes back to *done* once the rollback is noticed, and now waits for a new search too.
 
+**An undone import.** The first fix searched only the table's own folder of import copies. A Hive import that was undone and repeated left its first copy under the old table's id, and the deletion was called erased.
+The search now lists all of `ROOT-imports/`, and names another import's copy of any file whose rows the table has released (`TestRowsAreNotErasedWhileAnUndoneImportsCopyHasThem`).
+It cannot tell whether another shard's table still uses that copy, so it names that too, and deletes nothing.
+
 **Tests.** `TestAnErasedKeyIsInNoObjectOfTheStore`, `TestAnErasedKeyIsNotInTheChainOfTheTableThatItWasRestoredFrom`, `TestRowsAreNotErasedInABucketThatWillNotSayWhetherItHasVersioning`, `TestOnlyABucketThatNeverHadVersioningKeepsNothing` and `TestRowsAreNoLongerErasedOnceARollbackOfTheStoreIsNoticed`.

@@ -79,7 +79,7 @@ func (c *Catalog) noteImportedFolder(t *Table, runs []*tampv1.Run) {
 type Inventory struct {
 	// Uploads is the folder of the table's uploads in this incarnation. Those of earlier ones are counted: see earlier.go.
 	Uploads string
-	// Imports has the folders in which the table's imported files were. "" is the whole bucket.
+	// Imports has the folders in which the table's imported files, or copies of them, were. "" is the whole bucket.
 	Imports []string
 
 	image  *Image
@@ -98,7 +98,7 @@ func (c *Catalog) Inventory(id TableID) *Inventory {
 	if t.importedRuns == 0 {
 		return inventory
 	}
-	inventory.ledger, inventory.Imports = c.ledger.frozen(), []string{rules.ImportCopies(t.root, id)}
+	inventory.ledger, inventory.Imports = c.ledger.frozen(), []string{rules.AllImportCopies(t.root)}
 	// An import below level 5 noted no folder. The whole bucket is worth listing only if objects may have come back.
 	if t.importedUnder != "" || c.storeMayHaveMoved() || len(c.chain.GetRollbacks()) > 0 {
 		inventory.Imports = append(inventory.Imports, t.importedUnder)
@@ -139,4 +139,13 @@ func (in *Inventory) WasReleased(path string) bool {
 // IsOriginalOfReleased reports whether the table imported a copy of an object, and has since had that copy deleted.
 func (in *Inventory) IsOriginalOfReleased(path string) bool {
 	return in.WasReleased(rules.ImportCopies(in.image.root, in.image.table) + path)
+}
+
+// IsOtherCopyOfReleased reports whether another table's import made an object, as its copy of a file whose rows this table has released.
+// An import that is undone and repeated leaves such a copy, since the second table has a new id.
+func (in *Inventory) IsOtherCopyOfReleased(path string) bool {
+	below, isCopy := strings.CutPrefix(path, rules.AllImportCopies(in.image.root))
+	_, original, _ := strings.Cut(below, "/")
+	return isCopy && !strings.HasPrefix(path, rules.ImportCopies(in.image.root, in.image.table)) &&
+		(in.WasReleased(original) || in.IsOriginalOfReleased(original))
 }

@@ -114,6 +114,24 @@ func TestRowsAreNotErasedWhileACopyOfTheBucketKeepsAReleasedFile(t *testing.T) {
 	r.awaitDeletion("t", "erased")
 }
 
+// The copy is where the import of a Hive folder, into a table that is gone, would have left it.
+func TestRowsAreNotErasedWhileAnUndoneImportsCopyHasThem(t *testing.T) {
+	r := start(t, oneNode)
+	r.add(r.createTable("source"), "alice", 1)
+	path := r.liveFiles("source")[0]
+	root, _, _ := strings.Cut(path, "/")
+	data, left := r.store.contents(path)[path], root+"-imports/9000/old/1.sst"
+	r.store.put(contents{"old/1.sst": data, left: data, root + "-imports/9000/old/unrelated.sst": data})
+	r.tamp("table", "create", "t")
+	r.tamp("import", "--prefix", "old", "--table", "t")
+	r.tamp("resume", "t")
+	must(t, r.AddWorkers(1))
+	r.deleteKey("t", "alice")
+	r.awaitDeletion("t", fmt.Sprintf("%q, another import's copy", left))
+	r.store.remove(left)
+	r.awaitDeletion("t", "erased")
+}
+
 // The file is of the present epoch, so no count of earlier uploads has it.
 func TestRowsAreNotErasedWhileACopyOfTheBucketKeepsAFileThatIsYetToBeSwept(t *testing.T) {
 	r := start(t, oneNode)
