@@ -678,3 +678,4 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 - [A cluster that was cut off served beside its successor](a-cut-off-cluster-served-beside-its-successor.md)
 - [Writes were acknowledged into a store that was known to be empty](writes-were-acknowledged-into-an-empty-store.md)
 - [A restore went on in a store that a running cluster had left](a-restore-went-on-in-a-store-that-a-running-cluster-had-left.md)
+- [The last try hid why a client waited](the-last-try-hid-why-a-client-waited.md)

@@ -151,7 +151,10 @@ class Nodes:
                     raise doubted(error) from None
                 raise
             except _TryAgainError as trouble:
-                troubles[address] = f"{address}: {trouble}"
+                # The last try may have only a millisecond. Its timeout must not hide the reason that the node gave.
+                is_cut_short = isinstance(trouble.__cause__, TimeoutError) and time.monotonic() >= deadline
+                if not (is_cut_short and address in troubles):
+                    troubles[address] = f"{address}: {trouble}"
                 is_lost = isinstance(trouble, _OtherClusterError) and (trouble.successor or len(self._ancestors) > 1)
                 in_doubt |= changes and trouble.throttled is None and not isinstance(trouble, _UndoneError)
                 pause = trouble.throttled

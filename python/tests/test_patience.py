@@ -5,6 +5,7 @@ import json
 import pytest
 
 from tamp._batches import batch
+from tamp._errors import NoVerdictError
 from tamp._nodes import Message, Nodes, _TryAgainError
 
 
@@ -53,3 +54,24 @@ def test_a_batch_gathers_its_answers_from_each_side_of_a_split(monkeypatch: pyte
     answers = batch(nodes, "renew", [{"progress": number} for number in range(7)])
     versions = [answer["verdict"]["version"] for answer in answers if isinstance(answer, dict)]
     assert versions == sorted(carried_out) == list(range(7))
+
+
+def test_a_try_that_the_deadline_cuts_short_does_not_hide_the_reason(monkeypatch: pytest.MonkeyPatch) -> None:
+    now = 0.0
+
+    def sleep(seconds: float) -> None:
+        nonlocal now
+        now += seconds
+
+    def ask(_address: str, _method: str, _path: str, _payload: bytes, patience: float, _cluster: int) -> list[Message]:
+        sleep(min(patience, 0.75))
+        if patience < 0.75:
+            raise _TryAgainError("timed out") from TimeoutError()
+        raise _TryAgainError("the store lease has ended", throttled=0)
+
+    monkeypatch.setattr("tamp._nodes.time", type("Clock", (), {"monotonic": lambda: now, "sleep": sleep}))
+    nodes = Nodes(["127.0.0.1:1"], None, None, 2)
+    nodes._cluster = 1
+    monkeypatch.setattr(nodes, "_ask", ask)
+    with pytest.raises(NoVerdictError, match="the store lease has ended"):
+        nodes.call("POST", "/v1/commit", {})
