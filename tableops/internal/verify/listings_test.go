@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -23,9 +24,13 @@ func TestAFileThatIsListedAndUnreadableOrReadableAndUnlistedIsFound(t *testing.T
 	ctx := t.Context()
 	cluster := must(local.Start(ctx, local.Config{Nodes: 1, StoreArgs: []string{"--no-sync"}}))
 	t.Cleanup(func() { must(0, cluster.Close()) })
+	var mu sync.Mutex // The server's goroutines read the two paths.
 	var unreadable, unlisted string
 	server := httputil.NewSingleHostReverseProxy(must(url.Parse(cluster.Settings.Store.Endpoint)))
 	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		mu.Lock()
+		unreadable, unlisted := unreadable, unlisted
+		mu.Unlock()
 		switch {
 		case r.URL.Query().Has("list-type"):
 			answer := httptest.NewRecorder()
@@ -53,7 +58,9 @@ func TestAFileThatIsListedAndUnreadableOrReadableAndUnlistedIsFound(t *testing.T
 	must(c.Client.CreateTable(ctx, &tampv1.TableSpec{Name: "t", Format: sstable.Format.Name()}))
 	upload(ctx, c, "t", 0, 3, true)
 	runs := must(c.Client.List(ctx, &tampv1.ListFilesRequest{Table: "t"})).Runs
+	mu.Lock()
 	unreadable, unlisted = runs[0].Files[0].Path, runs[1].Files[0].Path
+	mu.Unlock()
 	must(verify.Run(ctx, c, []string{"t"}, false))
 	if want := map[string]string{unreadable: verify.Missing, unlisted: verify.Unlisted}; !maps.Equal(found, want) {
 		t.Errorf("found %v, not %v", found, want)
