@@ -17,37 +17,42 @@ const module = "github.com/quarrystone/tamp/"
 
 // The core is made of step machines, so that a simulation runs the shipped code from a seed.
 // Each package may import those listed for it, the messages and the timings.
+// Neither the catalog nor package table may ever import a view: that is what lets a view change without a new level.
 var core = map[string][]string{
-	"internal/core/prefetch":   {},
-	"internal/core/intact":     {},
-	"internal/core/flatmap":    {"internal/core/prefetch"},
-	"internal/core/segment":    {},
-	"internal/core/pager":      {"internal/core/flatmap", "internal/core/segment"},
-	"internal/core/runstore":   {"internal/core/pager", "internal/core/segment", "internal/core/segment", "internal/core/intact", "internal/core/prefetch", "internal/core/flatmap"},
-	"internal/core/rules":      {"internal/core/predicate", "internal/core/runstore"},
-	"internal/core/hashtrie":   {"internal/core/segment", "internal/core/pager"},
-	"internal/core/queue":      {"internal/core/intact", "internal/core/prefetch", "internal/core/runstore", "internal/core/segment", "internal/core/pager"},
-	"internal/core/garbage":    {"internal/core/intact", "internal/core/runstore", "internal/core/pager", "internal/core/queue"},
-	"internal/core/ancestry":   {},
-	"internal/core/cluster":    {},
-	"internal/core/fileset":    {},
-	"internal/core/predicate":  {},
-	"internal/core/chainstate": {},
-	"internal/core/outbox":     {"internal/core/segment", "internal/core/intact", "internal/core/catalog"},
-	"internal/core/catalog":    {"internal/core/predicate", "internal/core/pager", "internal/core/segment", "internal/core/intact", "internal/core/prefetch", "internal/core/flatmap", "internal/core/runstore", "internal/core/rules", "internal/core/hashtrie", "internal/core/queue", "internal/core/garbage", "internal/core/fileset", "internal/core/cluster", "internal/core/chainstate"},
-	"internal/core/oldstate":   {"internal/core/catalog"},
-	"internal/core/dispatch":   {"internal/core/prefetch", "internal/core/rules", "internal/core/runstore", "internal/core/catalog"},
-	"internal/core/batcher":    {"internal/core/rules", "internal/core/catalog"},
-	"internal/core/balance":    {},
-	"internal/core/histogram":  {},
-	"internal/core/idset":      {},
-	"internal/core/pace":       {},
-	"internal/core/timing":     {},
-	"internal/core/placement":  {},
-	"internal/core/recovery":   {},
-	"internal/core/replica":    {"internal/core/segment", "internal/core/intact", "internal/core/recovery"},
-	"internal/core/shard":      {"internal/core/pager", "internal/core/segment", "internal/core/chainstate", "internal/core/outbox", "internal/core/rules", "internal/core/catalog", "internal/core/oldstate", "internal/core/dispatch", "internal/core/batcher", "internal/core/replica", "internal/core/recovery", "internal/core/histogram", "internal/core/idset"},
-	"internal/core/door":       {"internal/core/prefetch", "internal/core/rules", "internal/core/pace", "internal/core/catalog", "internal/core/histogram", "internal/core/recovery"},
+	"internal/core/prefetch":     {},
+	"internal/core/intact":       {},
+	"internal/core/flatmap":      {"internal/core/prefetch"},
+	"internal/core/segment":      {},
+	"internal/core/pager":        {"internal/core/flatmap", "internal/core/segment"},
+	"internal/core/runstore":     {"internal/core/pager", "internal/core/segment", "internal/core/segment", "internal/core/intact", "internal/core/prefetch", "internal/core/flatmap"},
+	"internal/core/rules":        {"internal/core/predicate", "internal/core/runstore"},
+	"internal/core/hashtrie":     {"internal/core/segment", "internal/core/pager"},
+	"internal/core/queue":        {"internal/core/intact", "internal/core/prefetch", "internal/core/runstore", "internal/core/segment", "internal/core/pager"},
+	"internal/core/garbage":      {"internal/core/intact", "internal/core/runstore", "internal/core/pager", "internal/core/queue"},
+	"internal/core/ancestry":     {},
+	"internal/core/cluster":      {},
+	"internal/core/fileset":      {},
+	"internal/core/predicate":    {},
+	"internal/core/chainstate":   {},
+	"internal/core/outbox":       {"internal/core/segment", "internal/core/intact", "internal/core/catalog"},
+	"internal/core/table":        {"internal/core/garbage", "internal/core/intact", "internal/core/pager", "internal/core/predicate", "internal/core/queue", "internal/core/rules", "internal/core/runstore"},
+	"internal/core/view/collect": {"internal/core/fileset", "internal/core/garbage", "internal/core/rules", "internal/core/runstore", "internal/core/table"},
+	"internal/core/view/listing": {"internal/core/predicate", "internal/core/runstore", "internal/core/table"},
+	"internal/core/view/rewrite": {"internal/core/runstore", "internal/core/table"},
+	"internal/core/catalog":      {"internal/core/table", "internal/core/predicate", "internal/core/pager", "internal/core/segment", "internal/core/intact", "internal/core/prefetch", "internal/core/flatmap", "internal/core/runstore", "internal/core/rules", "internal/core/hashtrie", "internal/core/queue", "internal/core/garbage", "internal/core/fileset", "internal/core/cluster", "internal/core/chainstate"},
+	"internal/core/oldstate":     {"internal/core/catalog"},
+	"internal/core/dispatch":     {"internal/core/table", "internal/core/prefetch", "internal/core/rules", "internal/core/runstore", "internal/core/catalog"},
+	"internal/core/batcher":      {"internal/core/rules", "internal/core/catalog"},
+	"internal/core/balance":      {},
+	"internal/core/histogram":    {},
+	"internal/core/idset":        {},
+	"internal/core/pace":         {},
+	"internal/core/timing":       {},
+	"internal/core/placement":    {},
+	"internal/core/recovery":     {},
+	"internal/core/replica":      {"internal/core/segment", "internal/core/intact", "internal/core/recovery"},
+	"internal/core/shard":        {"internal/core/pager", "internal/core/segment", "internal/core/chainstate", "internal/core/outbox", "internal/core/rules", "internal/core/catalog", "internal/core/oldstate", "internal/core/dispatch", "internal/core/batcher", "internal/core/replica", "internal/core/recovery", "internal/core/histogram", "internal/core/idset"},
+	"internal/core/door":         {"internal/core/prefetch", "internal/core/rules", "internal/core/pace", "internal/core/catalog", "internal/core/histogram", "internal/core/recovery"},
 }
 
 var messages = []string{"proto/tamp/v1", "internal/wire", "internal/core/timing", "internal/memo"}
@@ -101,7 +106,9 @@ func impurities(files *token.FileSet, file *ast.File) []string {
 }
 
 func TestCoreIsPureAndImportsOnlyDownwards(t *testing.T) {
-	dirs, _ := filepath.Glob("internal/core/*") // The pattern is valid.
+	dirs, _ := filepath.Glob("internal/core/*") // The patterns are valid.
+	views, _ := filepath.Glob("internal/core/view/*")
+	dirs = append(slices.DeleteFunc(dirs, func(dir string) bool { return dir == "internal/core/view" }), views...)
 	if len(dirs) != len(core) {
 		t.Errorf("internal/core holds %q; update the list of core packages", dirs)
 	}

@@ -10,7 +10,8 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/chores/backup"
-	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/table"
+	"github.com/quarrystone/tamp/internal/core/view/listing"
 	"github.com/quarrystone/tamp/internal/manifest"
 	"github.com/quarrystone/tamp/internal/remote"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -172,12 +173,12 @@ func (o ExportOptions) exportBackup(ctx context.Context, vault *backup.Vault, in
 	return report, w.Finish()
 }
 
-func exportImage(image *catalog.Image, w *manifest.Writer) error {
+func exportImage(image *table.Image, w *manifest.Writer) error {
 	if unfinished := image.Phase().Unfinished(); unfinished != "" {
 		return fmt.Errorf("its own %s was unfinished: name the other tables", unfinished)
 	}
 	err := w.TableOfBackup(image.Info(), slices.Collect(image.Sequences))
-	image.List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
+	listing.Runs(image, &tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
 		err = cmp.Or(err, w.Run(image.Spec().GetName(), run))
 		return err == nil
 	})

@@ -15,8 +15,8 @@ import (
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/chores/backup"
-	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/remote"
 	"github.com/quarrystone/tamp/internal/wire"
 	"github.com/quarrystone/tamp/internal/words"
@@ -181,7 +181,7 @@ func (r *tableRestore) pin(ctx context.Context, table string) (*client.Snapshot,
 	return r.conn.Snapshot(ctx, &tampv1.ListFilesRequest{Table: table, At: r.source(), Unfinished: true, MinWindow: new(int64(math.MaxInt64))})
 }
 
-func (r *tableRestore) load(ctx context.Context, table string) (*catalog.Image, error) {
+func (r *tableRestore) load(ctx context.Context, table string) (*table.Image, error) {
 	if r.at.IsZero() {
 		past, err := r.vault.LoadTable(ctx, r.from, table)
 		return past.Image, err
@@ -194,7 +194,7 @@ func (r *tableRestore) load(ctx context.Context, table string) (*catalog.Image, 
 	return past.Image, err
 }
 
-func (r *tableRestore) run(ctx context.Context, image *catalog.Image) error {
+func (r *tableRestore) run(ctx context.Context, image *table.Image) error {
 	producer := fmt.Sprintf("%s%s %d", restorerPrefix, r.source(), image.ID())
 	batches, split := batchesOf(image, r.conn.Node.GetSettings().GetRoot())
 	if split {
@@ -279,12 +279,12 @@ func (r *tableRestore) checkUnchanged(ctx context.Context, batches [][]*tampv1.R
 // isRestorer tells the producer of an earlier restore from a writer's, whose name may begin alike.
 func isRestorer(s *tampv1.Sequence) bool { return rules.RestoredFrom(s.Producer) != 0 }
 
-func producersOf(image *catalog.Image) []*tampv1.Sequence {
+func producersOf(image *table.Image) []*tampv1.Sequence {
 	return slices.DeleteFunc(slices.Collect(image.Producers), isRestorer)
 }
 
 // create makes the table, pauses its merging and gives it the backup's joined windows and producers. Each step is safe to repeat.
-func (r *tableRestore) create(ctx context.Context, image *catalog.Image, producer string) (err error) {
+func (r *tableRestore) create(ctx context.Context, image *table.Image, producer string) (err error) {
 	ctx, cancel := r.conn.Bound(ctx)
 	defer cancel()
 	if r.table == nil {

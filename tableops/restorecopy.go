@@ -13,8 +13,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/client"
-	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/table"
+	"github.com/quarrystone/tamp/internal/core/view/listing"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 	"github.com/quarrystone/tamp/worker"
@@ -33,11 +34,11 @@ const (
 )
 
 // batchesOf cuts the table's runs into commits, in order, and reports whether it split any run. A table with no runs has one batch, which records the restore.
-func batchesOf(image *catalog.Image, root string) (batches [][]*tampv1.Run, split bool) {
+func batchesOf(image *table.Image, root string) (batches [][]*tampv1.Run, split bool) {
 	batches = [][]*tampv1.Run{nil}
 	var files, metadata int
 	var bytes uint64
-	image.List(&tampv1.ListFilesRequest{}, func(whole *tampv1.Run) bool {
+	listing.Runs(image, &tampv1.ListFilesRequest{}, func(whole *tampv1.Run) bool {
 		pieces := piecesOf(proto.CloneOf(whole), root)
 		split = split || len(pieces) > 1
 		for _, run := range pieces {

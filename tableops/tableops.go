@@ -20,6 +20,7 @@ import (
 	"github.com/quarrystone/tamp/format/parquet"
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/remote"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
@@ -96,10 +97,10 @@ func eachLiveRun(ctx context.Context, conn *connection, table string, visit func
 }
 
 // eachLiveRunOf first shows the table as it is at that version.
-func eachLiveRunOf(ctx context.Context, conn *connection, table string, begin func(*tampv1.Table), visit func(*tampv1.Run) error) error {
-	return conn.ListPatiently(ctx, &tampv1.ListFilesRequest{Table: table, Unfinished: true}, func(part *tampv1.Listing) error {
-		if phase := catalog.PhaseOf(part.GetTable()); phase == catalog.PhaseRestoring {
-			return errors.New(phase.NoReads(table))
+func eachLiveRunOf(ctx context.Context, conn *connection, tableName string, begin func(*tampv1.Table), visit func(*tampv1.Run) error) error {
+	return conn.ListPatiently(ctx, &tampv1.ListFilesRequest{Table: tableName, Unfinished: true}, func(part *tampv1.Listing) error {
+		if phase := catalog.PhaseOf(part.GetTable()); phase == table.PhaseRestoring {
+			return errors.New(phase.NoReads(tableName))
 		}
 		if part.GetTable() != nil {
 			begin(part.GetTable())

@@ -7,14 +7,15 @@ import (
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/table"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // presentDeletions returns those that a table has now, given a past state of it.
-type presentDeletions func(context.Context, *catalog.Image) (*tampv1.DeletionList, error)
+type presentDeletions func(context.Context, *table.Image) (*tampv1.DeletionList, error)
 
 // undoneBy returns the deletions whose rows a copy of a past state may have, or nil.
-func (deletionsOf presentDeletions) undoneBy(ctx context.Context, past *catalog.Image) (*tampv1.UndoneDeletions, error) {
+func (deletionsOf presentDeletions) undoneBy(ctx context.Context, past *table.Image) (*tampv1.UndoneDeletions, error) {
 	present, err := deletionsOf(ctx, past)
 	if undone := past.UndoneByCopy(present); err == nil && (len(undone.Deletions) > 0 || undone.Unlisted > 0) {
 		return undone, nil
@@ -28,7 +29,7 @@ func askDeletions(conn *connection, listed ...*tampv1.Table) presentDeletions {
 	for _, t := range listed {
 		byID[t.GetId()] = t
 	}
-	return func(ctx context.Context, past *catalog.Image) (*tampv1.DeletionList, error) {
+	return func(ctx context.Context, past *table.Image) (*tampv1.DeletionList, error) {
 		if t := byID[uint64(past.ID())]; t != nil && t.LastDeletion == 0 && t.Incarnation == past.Info().GetIncarnation() {
 			return nil, nil
 		}
@@ -47,7 +48,7 @@ func readDeletions(vault *backup.Vault, in backup.Info) presentDeletions {
 	byTable := map[catalog.TableID]*tampv1.DeletionList{}
 	var copies []*tampv1.TableCopy
 	var read uint32
-	return func(ctx context.Context, past *catalog.Image) (*tampv1.DeletionList, error) {
+	return func(ctx context.Context, past *table.Image) (*tampv1.DeletionList, error) {
 		for ; read < in.Shards; read++ {
 			ofShard, err := vault.PresentDeletions(ctx, in, read)
 			if err != nil {

@@ -16,16 +16,17 @@ import (
 	"testing"
 	"time"
 
-	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
-
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/pager"
 	"github.com/quarrystone/tamp/internal/core/segment"
+	"github.com/quarrystone/tamp/internal/core/table"
+	"github.com/quarrystone/tamp/internal/core/view/listing"
 	"github.com/quarrystone/tamp/internal/segstore"
 	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // pagingCluster has one table, frequent snapshots and no cache.
@@ -77,9 +78,9 @@ func (c *testCluster) checkFiles(n *testNode, imports int) {
 	c.t.Helper()
 	files := 0
 	c.eventually(n.member.Name+" lists the table", func() bool {
-		var image *catalog.Image
+		var image *table.Image
 		err := n.Read(c.t.Context(), 0, func(state *catalog.Catalog) { image = state.Table(c.acknowledged[0]).Image() })
-		return err == nil && pager.Guard(func() error { files = len(slices.Collect(image.LiveFiles)); return nil }) == nil
+		return err == nil && pager.Guard(func() error { files = len(slices.Collect(listing.Files(image))); return nil }) == nil
 	})
 	if files < imports*filesPerImport || files%filesPerImport != 0 {
 		c.t.Fatalf("%s lists %d files after %d imports", n.member.Name, files, imports)

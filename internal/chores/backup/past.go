@@ -9,6 +9,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores/chain"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -18,7 +19,7 @@ var ErrNoTable = errors.New("has no table")
 
 // A Past is one table as it was.
 type Past struct {
-	*catalog.Image
+	*table.Image
 	// lastCounter is that of the last token which its shard had issued.
 	lastCounter uint64
 }

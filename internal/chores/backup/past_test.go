@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -53,7 +54,7 @@ func TestEveryTimeWithinTheDeleteDelayGivesItsRows(t *testing.T) {
 				// Nothing may fall due while the times are read.
 				w.Stop()
 				checked, now := 0, time.Now()
-				var present *catalog.Image
+				var present *table.Image
 				w.Look(w.Shard, func(c *catalog.Catalog) { present = c.Table(w.Name).Image() })
 				for i, at := range times {
 					if now.Sub(at) >= delay {

@@ -15,6 +15,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores/chain"
 	"github.com/quarrystone/tamp/internal/chores/shipper"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/view/listing"
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -154,7 +155,7 @@ func (w world) wantBackup(id backup.ID, files ...string) {
 	past, err := w.alone().LoadTable(w.T.Context(), w.find(id), w.Name)
 	w.must(err)
 	var got []string
-	for f := range past.LiveFiles {
+	for f := range listing.Files(past.Image) {
 		got = append(got, f.GetPath())
 	}
 	if !slices.Equal(got, files) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/view/collect"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -61,9 +62,9 @@ func (c *earlierUploads) step(ctx context.Context) (time.Duration, error) {
 // seenOf spares the tables that an engine loaded before this epoch, since its load may name files of a lost commit.
 func (c *earlierUploads) seenOf(root string, deleting bool) *Seen {
 	seen := NewSeen(root)
-	seen.sweep = func(cat *catalog.Catalog, tables []catalog.TableID) *catalog.Sweep {
+	seen.sweep = func(cat *catalog.Catalog, tables []catalog.TableID) *collect.Sweep {
 		isSpared := func(id catalog.TableID) bool { return deleting && cat.HasEditionFrom(id, c.beganMs) }
-		return cat.SweepEarlier(slices.DeleteFunc(slices.Clone(tables), isSpared), deleting)
+		return collect.NewSweep(cat.SweepEarlier(slices.DeleteFunc(slices.Clone(tables), isSpared), deleting))
 	}
 	return seen
 }
@@ -83,7 +84,7 @@ func (c *collector) eachBatch(ctx context.Context, store Store, shard uint32, fo
 }
 
 func (c *collector) countOrphans(ctx context.Context, seen *Seen, total *tampv1.EarlierUploads) error {
-	var sweep *catalog.Sweep
+	var sweep *collect.Sweep
 	if err := c.shard.Read(ctx, func(cat *catalog.Catalog) { sweep = seen.Sweep(cat) }); err != nil {
 		return err
 	}

@@ -7,7 +7,7 @@ import (
 	"path"
 	"slices"
 
-	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/view/collect"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 )
@@ -47,7 +47,7 @@ func compareHeir(ctx context.Context, store Store, f *tampv1.File) error {
 
 // checkHeirs notes why each heir or tagged file that is not known to be sound is not.
 func (r *replaced) checkHeirs(ctx context.Context, o *openRound) error {
-	store, unsound, sized := o.store, o.unsound, o.each((*catalog.Removal).Tagged)
+	store, unsound, sized := o.store, o.unsound, o.each((*collect.Removal).Tagged)
 	var unread []*tampv1.File
 	isOutput := map[string]bool{}
 	for _, f := range o.Outputs() {

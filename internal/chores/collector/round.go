@@ -5,6 +5,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/chores/checks"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/view/collect"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
@@ -28,8 +29,8 @@ type Round struct {
 }
 
 type removal struct {
-	catalog.Removal
-	table *catalog.Garbage
+	collect.Removal
+	table *collect.Garbage
 	// Why its files must stay, if they must.
 	kept error
 	// Deleting is paused in its table.
@@ -41,7 +42,7 @@ type removal struct {
 // DueRound takes about maxFiles files from the result of Catalog.DueGarbage. Every table gets a share,
 // so one that the store refuses to delete from cannot stop the others. It goes on from the last removal that has been
 // taken from each table, and updates that.
-func DueRound(tables []*catalog.Garbage, taken map[catalog.TableID]uint64, maxFiles int, desk *checks.Desk) *Round {
+func DueRound(tables []*collect.Garbage, taken map[catalog.TableID]uint64, maxFiles int, desk *checks.Desk) *Round {
 	r := &Round{}
 	// The longest due come last, and so get what the others leave.
 	for i, table := range slices.Backward(tables) {
@@ -65,7 +66,7 @@ type Cursor struct {
 
 // HeldRound takes about maxFiles files after a cursor from the result of Catalog.HeldGarbage.
 // It returns the zero Cursor once it has reached the end.
-func HeldRound(tables []*catalog.Garbage, after Cursor, maxFiles int, desk *checks.Desk) (*Round, Cursor) {
+func HeldRound(tables []*collect.Garbage, after Cursor, maxFiles int, desk *checks.Desk) (*Round, Cursor) {
 	r := &Round{retry: true}
 	for _, table := range tables {
 		if table.Table() < after.table {
@@ -84,7 +85,7 @@ func HeldRound(tables []*catalog.Garbage, after Cursor, maxFiles int, desk *chec
 	return r, Cursor{}
 }
 
-func (r *Round) add(table *catalog.Garbage, rm catalog.Removal, desk *checks.Desk) {
+func (r *Round) add(table *collect.Garbage, rm collect.Removal, desk *checks.Desk) {
 	slots := desk.Slots(table.Name())
 	// The removals of one commit are adjacent and share its outputs, which are checked once.
 	if len(r.removals) == 0 || !slices.Equal(r.removals[len(r.removals)-1].Outputs, rm.Outputs) {
@@ -144,9 +145,9 @@ func (r *Round) Outputs() []*tampv1.File {
 }
 
 // Heirs returns, once each, the live files that stand in for outputs that were merged in turn.
-func (r *Round) Heirs() []*tampv1.File { return r.each((*catalog.Removal).Heirs) }
+func (r *Round) Heirs() []*tampv1.File { return r.each((*collect.Removal).Heirs) }
 
-func (r *Round) each(of func(*catalog.Removal) []*tampv1.File) (files []*tampv1.File) {
+func (r *Round) each(of func(*collect.Removal) []*tampv1.File) (files []*tampv1.File) {
 	seen := map[*tampv1.File]bool{}
 	for i := range r.removals {
 		for _, f := range of(&r.removals[i].Removal) {

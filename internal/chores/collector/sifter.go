@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/view/collect"
 )
 
 // However many orphans a table has, a sweep judges them in about this many batches at most.
@@ -13,7 +14,7 @@ const maxJudgments = 32
 // the sifter reads it once, and then lets through only what that reading did not account for, in a few batches.
 // It can only spare objects: what it lets through is judged afresh.
 type sifter struct {
-	sieve   *catalog.Sieve
+	sieve   *collect.Sieve
 	waiting *Seen
 }
 
@@ -28,7 +29,7 @@ func (s *sifter) sift(ctx context.Context, shard Shard, seen *Seen, more bool) (
 		return seen, nil
 	}
 	if s.sieve == nil {
-		var sweep *catalog.Sweep
+		var sweep *collect.Sweep
 		if err := shard.Read(ctx, func(c *catalog.Catalog) { sweep = seen.Sweep(c) }); err != nil {
 			return nil, err
 		}

@@ -22,6 +22,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/view/collect"
 	"github.com/quarrystone/tamp/internal/dev/store/storetest"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
@@ -47,7 +48,7 @@ func realStore(t testing.TB, objects int) (*s3store.Store, []string) {
 }
 
 func checkWith(t *testing.T, store Store, outputs ...*tampv1.File) (map[string]error, error) {
-	round := &Round{removals: []removal{{Removal: catalog.Removal{Outputs: outputs}}}}
+	round := &Round{removals: []removal{{Removal: collect.Removal{Outputs: outputs}}}}
 	o := &openRound{Round: round, store: &site{Store: store}, unsound: map[string]error{}}
 	return o.unsound, (&replaced{collector: &collector{env: chores.Machine{}}}).checkOutputs(t.Context(), o)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -53,7 +54,7 @@ func (j *joiner) step(ctx context.Context) (time.Duration, error) {
 		return rest, err
 	}
 	j.logged = j.logged && j.after != 0
-	var due []*catalog.Image
+	var due []*table.Image
 	after := j.after
 	if err := j.shard.Inspect(ctx, func(c *catalog.Catalog) { due, after = dueAfter(c, after, now) }); err != nil {
 		return rest, err
@@ -76,7 +77,7 @@ func (j *joiner) step(ctx context.Context) (time.Duration, error) {
 }
 
 // dueAfter returns the next tables that may have windows to join, and the last that it looked at, or 0 at the end.
-func dueAfter(c *catalog.Catalog, after catalog.TableID, now time.Time) (due []*catalog.Image, last catalog.TableID) {
+func dueAfter(c *catalog.Catalog, after catalog.TableID, now time.Time) (due []*table.Image, last catalog.TableID) {
 	seen := 0
 	for t := range c.JoiningAfter(after) {
 		if t.JoinIsDue(now.Unix()) {

@@ -24,6 +24,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores/chain"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
+	coretable "github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/legacy"
 	old "github.com/quarrystone/tamp/internal/legacy/level2/wire"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -115,7 +116,7 @@ func (m *migrator) view(ctx context.Context) (v view, err error) {
 			accepted: epoch != 0 && epoch == c.Recovery().GetTakenEpoch(), forgetful: inheritance.GetForgetful(),
 		}
 		for t := range c.TablesAfter(0) {
-			v.tables = append(v.tables, table{uint64(t.ID()), t.Spec().GetName(), t.Dropped(), t.Phase() == catalog.PhaseExported})
+			v.tables = append(v.tables, table{uint64(t.ID()), t.Spec().GetName(), t.Dropped(), t.Phase() == coretable.PhaseExported})
 		}
 		for _, credential := range c.Credentials().GetCredentials() {
 			if !credential.GetRevoked() {

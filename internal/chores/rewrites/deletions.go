@@ -7,6 +7,8 @@ import (
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	coretable "github.com/quarrystone/tamp/internal/core/table"
+	"github.com/quarrystone/tamp/internal/core/view/rewrite"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -34,8 +36,8 @@ type deleter struct {
 
 // Two walks go round a table. One starts rewrites, and waits while the table has enough. The other counts what is left.
 type table struct {
-	planning       catalog.Walk
-	survey         catalog.Survey
+	planning       rewrite.Walk
+	survey         rewrite.Survey
 	plans, surveys laps
 	// When its counts last changed, and when it has its next turn.
 	moved, due time.Time
@@ -95,7 +97,7 @@ func (d *deleter) step(ctx context.Context) (time.Duration, error) {
 }
 
 func (d *deleter) turn(ctx context.Context, id catalog.TableID, t *table) error {
-	var image *catalog.Image
+	var image *coretable.Image
 	var room int
 	var quarantines map[catalog.Position]catalog.JobID
 	err := d.shard.Inspect(ctx, func(c *catalog.Catalog) {
@@ -107,9 +109,9 @@ func (d *deleter) turn(ctx context.Context, id catalog.TableID, t *table) error 
 		return err
 	}
 	if room > 0 && !image.DeletionsPaused() && !t.plans.resting(d.env.Now()) {
-		starts, read, more := image.PlanDeletions(&t.planning, room, runsPerTurn)
+		starts, read, more := rewrite.PlanDeletions(image, &t.planning, room, runsPerTurn)
 		if t.plans.note(d.env.Now(), read, more); !more {
-			t.planning = catalog.Walk{}
+			t.planning = rewrite.Walk{}
 		}
 		if commands := image.StartsPastQuarantines(starts, quarantines); len(commands) > 0 {
 			if _, err := d.shard.Log(ctx, d.id, commands...); err != nil {
@@ -128,7 +130,7 @@ func (d *deleter) turn(ctx context.Context, id catalog.TableID, t *table) error 
 		return nil
 	}
 	progress, now := t.survey.Progress(), d.env.Now()
-	if t.survey = (catalog.Survey{}); progress == nil && t.plans.read == 0 {
+	if t.survey = (rewrite.Survey{}); progress == nil && t.plans.read == 0 {
 		t.due = now.Add(min(now.Sub(t.moved)/stillnessPerRest, longestRest))
 	} else if progress != nil {
 		t.moved, progress.UnixMs = now, now.UnixMilli()

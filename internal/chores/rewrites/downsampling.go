@@ -9,6 +9,8 @@ import (
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/retention"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	coretable "github.com/quarrystone/tamp/internal/core/table"
+	"github.com/quarrystone/tamp/internal/core/view/rewrite"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -44,7 +46,7 @@ type downsampler struct {
 type ageing struct {
 	round int
 	// walk is nil between two. began is what its table had then, and from is where the next begins, unless that is a search.
-	walk  *catalog.FoldWalk
+	walk  *rewrite.FoldWalk
 	began glance
 	from  int64
 	laps  laps
@@ -169,7 +171,7 @@ func (d *downsampler) turn(ctx context.Context, g glance, t *ageing, now time.Ti
 			return err
 		}
 	}
-	var image *catalog.Image
+	var image *coretable.Image
 	var room int
 	err := d.shard.Inspect(ctx, func(c *catalog.Catalog) {
 		if of := c.TableByID(g.id); of != nil && isSameRule(g.rule, of.Spec().GetDownsampling()) {
@@ -181,7 +183,7 @@ func (d *downsampler) turn(ctx context.Context, g glance, t *ageing, now time.Ti
 	}
 	starts, left := t.advance(g, image, d.env.Now())
 	// Deletions get the other half.
-	if room -= catalog.MaxOpenRewrites / 2; room > 0 {
+	if room -= coretable.MaxOpenRewrites / 2; room > 0 {
 		err = startUpTo(ctx, d.shard, d.id, g.id, starts, room, g.rule)
 	}
 	if shown := image.Info().GetDownsamplingLeft(); err == nil && left != nil && (shown == nil || left.Files != shown.Files || left.Bytes != shown.Bytes) {
@@ -192,12 +194,12 @@ func (d *downsampler) turn(ctx context.Context, g glance, t *ageing, now time.Ti
 }
 
 // advance reads some cells. It returns a count only at the end of a walk.
-func (t *ageing) advance(g glance, image *catalog.Image, now time.Time) (starts []*wire.RewriteStart, left *tampv1.DownsamplingLeft) {
+func (t *ageing) advance(g glance, image *coretable.Image, now time.Time) (starts []*wire.RewriteStart, left *tampv1.DownsamplingLeft) {
 	if t.walk == nil || !isSameRule(g.rule, t.began.rule) {
 		if t.isSearching = t.mustSearch(g, now); t.isSearching {
 			t.from, t.searched = math.MinInt64, g.version
 		}
-		t.walk, t.began, t.from = catalog.NewFoldWalk(t.from, g.before), g, image.NextToAge(g.before)
+		t.walk, t.began, t.from = rewrite.NewFoldWalk(t.from, g.before), g, image.NextToAge(g.before)
 	}
 	starts, read, more := t.walk.Step(image, runsPerTurn)
 	if t.isSearching {

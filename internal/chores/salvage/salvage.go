@@ -18,6 +18,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/collector"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/freshname"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -244,10 +245,10 @@ func (l *list) page(ctx context.Context, offset int) ([]*wire.Ingest, error) {
 	if err != nil || page.GetNumber() != l.number {
 		return nil, err
 	}
-	table := asked.GetSalvage().GetTable()
-	declare, misfit := fit(page.GetSpec(), table)
+	tbl := asked.GetSalvage().GetTable()
+	declare, misfit := fit(page.GetSpec(), tbl)
 	// Before the rows, so that no reader sees a file whose columns the table lacks.
-	if declare != nil && !l.req.GetDryRun() && catalog.PhaseOf(table) == catalog.PhaseOpen {
+	if declare != nil && !l.req.GetDryRun() && catalog.PhaseOf(tbl) == table.PhaseOpen {
 		if _, err := l.Cluster.Log(ctx, l.shard, declare); err != nil {
 			return nil, err
 		}

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/view/listing"
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -14,7 +15,7 @@ func TestAJobsRepeatedResultWaitsForNoIngestsLink(t *testing.T) {
 		c.Ingest(2)
 		job := &tampv1.Job{}
 		c.Look(c.Shard, func(state *catalog.Catalog) {
-			state.Table(c.Name).Image().List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool { job.Inputs = append(job.Inputs, run); return true })
+			listing.Runs(state.Table(c.Name).Image(), &tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool { job.Inputs = append(job.Inputs, run); return true })
 		})
 		var result wire.Result
 		result.Unpack(c.BeginMerge().Commit.GetResult())

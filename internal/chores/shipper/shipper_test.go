@@ -13,6 +13,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores/chain"
 	"github.com/quarrystone/tamp/internal/chores/shipper"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
+	"github.com/quarrystone/tamp/internal/core/view/listing"
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -46,7 +47,7 @@ func restorable(c onebox.Table) (paths []string) {
 		c.T.Fatalf("the chain has no head: %v", err)
 	}
 	if table := state.Table(c.Name); table != nil {
-		for f := range table.Image().LiveFiles {
+		for f := range listing.Files(table.Image()) {
 			paths = append(paths, f.Path)
 		}
 	}

@@ -13,6 +13,8 @@ import (
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/chores/salvage"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/table"
+	"github.com/quarrystone/tamp/internal/core/view/listing"
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -41,8 +43,8 @@ func (e *estate) store() (store *onebox.Store, settings *tampv1.Settings) {
 	return store, settings
 }
 
-func rowsOf(table *catalog.Image, in onebox.Disk) (rows []string) {
-	for f := range table.LiveFiles {
+func rowsOf(image *table.Image, in onebox.Disk) (rows []string) {
+	for f := range listing.Files(image) {
 		if data, found := in[f.Path]; found {
 			rows = append(rows, string(bytes.TrimRight(data, "\x00")))
 		} else {

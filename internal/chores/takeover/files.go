@@ -14,6 +14,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/core/fileset"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -42,7 +43,7 @@ func (p *plan) checkFiles(ctx context.Context, s *shardPlan, state *catalog.Cata
 }
 
 // rollCall only counts the files in the check. It leaves out those that a move has seen, if progress is set.
-func (p place) rollCall(ctx context.Context, progress *Progress, images iter.Seq[*catalog.Image]) (*tampv1.StoreCheck, *fileset.Set, error) {
+func (p place) rollCall(ctx context.Context, progress *Progress, images iter.Seq[*table.Image]) (*tampv1.StoreCheck, *fileset.Set, error) {
 	check := &tampv1.StoreCheck{}
 	var store collector.Lister = p.store
 	if progress != nil {
@@ -51,7 +52,7 @@ func (p place) rollCall(ctx context.Context, progress *Progress, images iter.Seq
 	files, err := collector.RollCall(ctx, p.Env, store, func(yield func(string, uint64) bool) {
 		// A roll call may read some of the files a second time.
 		var counted uint64
-		filesOf(images, (*catalog.Image).NeededFiles)(func(path string, bytes uint64) bool {
+		filesOf(images, (*table.Image).NeededFiles)(func(path string, bytes uint64) bool {
 			counted++
 			return progress.hasSeen(path, bytes) || yield(path, bytes)
 		})
@@ -81,8 +82,8 @@ func (o Operator) CheckShard(ctx context.Context, shard chores.Shard, req *tampv
 		return o.checkUploadsLostTo(ctx, shard, req.GetAdopting(), at)
 	}
 	versions := map[uint64]uint64{}
-	check, roll, err := at.rollCall(ctx, o.Progress, func(yield func(*catalog.Image) bool) {
-		h.images(func(image *catalog.Image) bool {
+	check, roll, err := at.rollCall(ctx, o.Progress, func(yield func(*table.Image) bool) {
+		h.images(func(image *table.Image) bool {
 			id, version := uint64(image.ID()), image.Info().GetVersion()
 			versions[id] = version
 			checked, was := req.GetChecked()[id]

@@ -12,6 +12,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -29,7 +30,7 @@ const (
 // A holding is a shard's files and tags at one moment.
 type holding struct {
 	here
-	images iter.Seq[*catalog.Image]
+	images iter.Seq[*table.Image]
 }
 
 func (h *holding) take(c *catalog.Catalog) {
@@ -166,8 +167,8 @@ func (f *follower) lookAgain(ctx context.Context) error {
 		return err
 	}
 	all := h.images
-	h.images = func(yield func(*catalog.Image) bool) {
-		all(func(image *catalog.Image) bool {
+	h.images = func(yield func(*table.Image) bool) {
+		all(func(image *table.Image) bool {
 			_, lacked := slices.BinarySearch(h.givenUp.GetTables(), uint64(image.ID()))
 			return !lacked && !h.givenUp.GetAnyTable() || yield(image)
 		})

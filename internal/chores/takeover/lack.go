@@ -8,6 +8,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores/collector"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/fileset"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -32,7 +33,7 @@ func joined(a, b sizes) sizes {
 	}
 }
 
-func filesOf(images iter.Seq[*catalog.Image], some func(*catalog.Image, func(string, uint64) bool)) sizes {
+func filesOf(images iter.Seq[*table.Image], some func(*table.Image, func(string, uint64) bool)) sizes {
 	return func(yield func(string, uint64) bool) {
 		for image := range images {
 			for path, bytes := range func(each func(string, uint64) bool) { some(image, each) } {
@@ -56,8 +57,8 @@ type lack struct {
 }
 
 // lackOfTables returns the files of some tables that a roll call has not found.
-func lackOfTables(roll *fileset.Set, images iter.Seq[*catalog.Image]) lack {
-	return lack{live: roll.Unticked(filesOf(images, (*catalog.Image).LiveSizes)), kept: roll.Unticked(filesOf(images, (*catalog.Image).KeptSizes))}
+func lackOfTables(roll *fileset.Set, images iter.Seq[*table.Image]) lack {
+	return lack{live: roll.Unticked(filesOf(images, (*table.Image).LiveSizes)), kept: roll.Unticked(filesOf(images, (*table.Image).KeptSizes))}
 }
 
 // noteLack adds a lack to the check of a store.

@@ -19,6 +19,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/core/shard"
+	"github.com/quarrystone/tamp/internal/core/view/listing"
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -66,7 +67,7 @@ func operatorOf(c *onebox.Cluster) takeover.Operator {
 var consent = &tampv1.TakeoverRequest{AcceptDataLoss: true}
 
 func liveFiles(table *catalog.Table) (paths []string) {
-	for f := range table.Image().LiveFiles {
+	for f := range listing.Files(table.Image()) {
 		paths = append(paths, f.Path)
 	}
 	return slices.Sorted(slices.Values(paths))

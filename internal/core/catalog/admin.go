@@ -7,12 +7,12 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 const (
-	defaultFanIn = 10
 	// The limits of a shard.
 	maxTables       = 1_000_000
 	maxShardFormats = 256
@@ -21,7 +21,7 @@ const (
 // Apply fills these in, so a log replays the same only while they stay as they are.
 var (
 	defaultPolicy = &tampv1.Policy{
-		FanIn: defaultFanIn, FullRunBytes: 1 << 30, TargetFileBytes: 128 << 20,
+		FanIn: table.DefaultFanIn, FullRunBytes: 1 << 30, TargetFileBytes: 128 << 20,
 		QuietMs: 600_000, MaxBacklogRuns: 250_000,
 	}
 	defaultSettings = &tampv1.Settings{
@@ -54,30 +54,10 @@ func init() {
 	})
 }
 
-// clone returns a deep copy, which is empty if m is nil.
-func clone[M any, P interface {
-	*M
-	proto.Message
-}](m P) P {
-	out := P(new(M))
-	proto.Merge(out, m)
-	return out
-}
-
-// overlay returns base with the non-zero fields of changes in place of its own.
-func overlay[M any, P interface {
-	*M
-	proto.Message
-}](base, changes P) P {
-	out := clone(base)
-	proto.Merge(out, changes)
-	return out
-}
-
 func (c *Catalog) createTable(spec *tampv1.TableSpec, importName string) *wire.Outcome {
-	spec = overlay(&tampv1.TableSpec{Policy: defaultPolicy}, spec)
+	spec = table.OverlayMessage(&tampv1.TableSpec{Policy: defaultPolicy}, spec)
 	if spec.Iceberg != nil {
-		spec.Iceberg = overlay(&tampv1.Iceberg{KeepMs: defaultKeepMs, Strict: c.Level() >= wire.Level4 && spec.Restoring == ""}, spec.Iceberg)
+		spec.Iceberg = table.OverlayMessage(&tampv1.Iceberg{KeepMs: table.DefaultKeepMs, Strict: c.Level() >= wire.Level4 && spec.Restoring == ""}, spec.Iceberg)
 		if spec.Iceberg.Creation != nil && !rules.IsCreation(spec.Restoring) {
 			spec.Iceberg.Creation.UuidSeed = 0 // A restored copy is another table, and gets another UUID.
 		}
@@ -85,7 +65,7 @@ func (c *Catalog) createTable(spec *tampv1.TableSpec, importName string) *wire.O
 	spec.SafeDefaults = c.startsSafe(spec, importName)
 	t := c.Table(spec.GetName())
 	switch {
-	case t != nil && !proto.Equal(t.spec, t.asCreated(spec)):
+	case t != nil && !proto.Equal(t.state.Spec, t.asCreated(spec)):
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_EXISTS,
 			"table %q exists with another format, format options, merge rule or policy", spec.GetName())
 	case t == nil && len(c.byName) >= maxTables:
@@ -97,7 +77,7 @@ func (c *Catalog) createTable(spec *tampv1.TableSpec, importName string) *wire.O
 		t = c.addTable(c.tableID(c.lastTable), withDownsamplingPaused(spec))
 		c.indexDownsampling(t)
 		if importName != "" {
-			t.importing, t.importName = true, importName
+			t.state.Importing, t.state.ImportName = true, importName
 		}
 		c.name(t)
 		c.noteCopy(t)
@@ -107,17 +87,17 @@ func (c *Catalog) createTable(spec *tampv1.TableSpec, importName string) *wire.O
 
 // asCreated gives the spec of a repeated creation what Tamp has since set in the table's.
 func (t *Table) asCreated(spec *tampv1.TableSpec) *tampv1.TableSpec {
-	spec = overlay(spec, &tampv1.TableSpec{Schema: t.spec.GetSchema()})
-	spec.Downsampling, spec.SafeDefaults = t.spec.GetDownsampling(), t.spec.GetSafeDefaults()
+	spec = table.OverlayMessage(spec, &tampv1.TableSpec{Schema: t.state.Spec.GetSchema()})
+	spec.Downsampling, spec.SafeDefaults = t.state.Spec.GetDownsampling(), t.state.Spec.GetSafeDefaults()
 	if spec.Iceberg != nil {
-		spec.Iceberg.Strict = t.spec.GetIceberg().GetStrict()
+		spec.Iceberg.Strict = t.state.Spec.GetIceberg().GetStrict()
 	}
 	return spec
 }
 
 func (c *Catalog) name(t *Table) {
-	c.byName[t.spec.GetName()] = t.table
-	c.formats[t.spec.GetFormat()]++
+	c.byName[t.state.Spec.GetName()] = t.state.TableID
+	c.formats[t.state.Spec.GetFormat()]++
 }
 
 func (c *Catalog) tableChanged(t *Table) {
@@ -148,7 +128,7 @@ func (c *Catalog) cancelJob(req *tampv1.CancelJobRequest) *wire.Outcome {
 func (c *Catalog) createCredential(req *tampv1.CreateCredentialRequest) *wire.Outcome {
 	outcome := c.credentials.Create(req)
 	if outcome.Credential != nil {
-		outcome.Credential = clone(outcome.Credential)
+		outcome.Credential = table.CloneMessage(outcome.Credential)
 		outcome.Credential.Incarnation = c.Incarnation()
 	}
 	return outcome
@@ -166,11 +146,11 @@ func (c *Catalog) EndedIncarnations() []uint32 {
 
 // pauseAgeing stops every rule that changes a table's rows for good, since a lost history may have ended it.
 func (c *Catalog) pauseAgeing(t *Table) {
-	if t.retention != nil {
-		t.retention = clone(t.retention)
-		t.retention.Paused = true
+	if t.state.Retention != nil {
+		t.state.Retention = table.CloneMessage(t.state.Retention)
+		t.state.Retention.Paused = true
 	}
-	t.spec, t.joining = withDownsamplingPaused(t.spec), withJoiningPaused(t.joining)
+	t.state.Spec, t.state.Joining = withDownsamplingPaused(t.state.Spec), table.WithJoiningPaused(t.state.Joining)
 	c.pauseDeletions(t, true)
 }
 
@@ -195,10 +175,10 @@ func (c *Catalog) reincarnate(req *wire.Reincarnate) *wire.Outcome {
 	c.leaveIncarnation()
 	c.incarnations = append(slices.Clip(c.incarnations), req.GetIncarnation())
 	c.changeEachTable(func(t *Table) {
-		t.incarnation = req.GetIncarnation()
-		t.deletingPaused = !t.dropped || c.pausesDropped(t)
+		t.state.Incarnation = req.GetIncarnation()
+		t.state.DeletingPaused = !t.state.Dropped || c.pausesDropped(t)
 		c.pauseAgeing(t)
-		t.revision++
+		t.state.Revision++
 	})
 	if req.GetSuspendCredentials() {
 		c.credentials.Suspend(c.Incarnation())

@@ -9,6 +9,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/intact"
 	"github.com/quarrystone/tamp/internal/core/pager"
 	"github.com/quarrystone/tamp/internal/core/segment"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -16,7 +17,7 @@ import (
 // A state is adopted from the log, in pieces. Each of its segments comes first, and is pinned on the replica's disk once it
 // is whole. Its checkpoint follows. So memory holds only the pieces since the last segment, and each replica ends up with the store's own segments.
 
-func addToSum(sum uint64, piece string) uint64 { return mix(sum, xxhash.Sum64String(piece)) }
+func addToSum(sum uint64, piece string) uint64 { return table.Mix(sum, xxhash.Sum64String(piece)) }
 
 func (c *Catalog) sumOfPieces() (sum uint64) {
 	for _, piece := range c.pieces {

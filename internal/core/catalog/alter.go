@@ -8,15 +8,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-const (
-	// A table remembers this many forced merges. The runs of an older one wait for the policy again.
-	maxForcedMerges = 64
-	maxRecentAlters = 8
-)
+// A table remembers this many forced merges. The runs of an older one wait for the policy again.
+const maxForcedMerges = 64
 
 func init() {
 	register[*wire.Command_AlterTable]((*wire.Command).GetAlterTable, command[*tampv1.AlterTableRequest]{
@@ -45,23 +43,23 @@ func (c *Catalog) alterTable(cmd *wire.Command, req *tampv1.AlterTableRequest) *
 		return noTable(req.GetTable())
 	}
 	fingerprint := fingerprintOf(req)
-	if req.GetDropFoundNothing() && TableID(req.GetId()) == t.table {
-		c.noteDrop(t, req.GetDrop(), mix(fingerprint, t.deletions.GetLastRequest()))
+	if req.GetDropFoundNothing() && TableID(req.GetId()) == t.state.TableID {
+		c.noteDrop(t, req.GetDrop(), table.Mix(fingerprint, t.state.Deletions.GetLastRequest()))
 		return &wire.Outcome{Table: t.Info(), TotalsLag: t.Tidying()}
 	}
-	spec := overlay(t.spec, &tampv1.TableSpec{Policy: req.GetPolicy(), FormatOptions: req.GetFormatOptions(), Schema: req.GetSchema(), SafeDefaults: req.GetSafeDefaults()})
-	spec.Iceberg = t.published(req.GetIceberg(), c.Level())
+	spec := table.OverlayMessage(t.state.Spec, &tampv1.TableSpec{Policy: req.GetPolicy(), FormatOptions: req.GetFormatOptions(), Schema: req.GetSchema(), SafeDefaults: req.GetSafeDefaults()})
+	spec.Iceberg = t.state.Published(req.GetIceberg(), c.Level())
 	spec = c.downsampledAs(t, spec, req.GetDownsampling())
 	if req.GetRestored() {
 		spec.Restoring = ""
 	}
-	mergingPaused, deletingPaused := *cmp.Or(req.MergingPaused, &t.mergingPaused), *cmp.Or(req.DeletingPaused, &t.deletingPaused)
-	exported := *cmp.Or(req.Exported, &t.exported)
-	if req.GetId() != 0 && (TableID(req.GetId()) != t.table || req.GetRevision() != t.revision) {
-		asAsked := TableID(req.GetId()) == t.table && proto.Equal(spec, t.spec) && mergingPaused == t.mergingPaused && deletingPaused == t.deletingPaused && exported == t.exported &&
-			proto.Equal(t.joiningAfter(req), t.joining) && (!req.GetResumeDeletions() || !t.DeletionsPaused()) &&
-			(req.GetRetention() == nil || proto.Equal(req.GetRetention(), t.retention))
-		if slices.Contains(t.recentAlters, fingerprint) || (asAsked && req.GetDrop() == nil && req.GetRemove() == nil && req.GetMerge() == nil) {
+	mergingPaused, deletingPaused := *cmp.Or(req.MergingPaused, &t.state.MergingPaused), *cmp.Or(req.DeletingPaused, &t.state.DeletingPaused)
+	exported := *cmp.Or(req.Exported, &t.state.Exported)
+	if req.GetId() != 0 && (TableID(req.GetId()) != t.state.TableID || req.GetRevision() != t.state.Revision) {
+		asAsked := TableID(req.GetId()) == t.state.TableID && proto.Equal(spec, t.state.Spec) && mergingPaused == t.state.MergingPaused && deletingPaused == t.state.DeletingPaused && exported == t.state.Exported &&
+			proto.Equal(t.state.JoiningAfter(req), t.state.Joining) && (!req.GetResumeDeletions() || !t.DeletionsPaused()) &&
+			(req.GetRetention() == nil || proto.Equal(req.GetRetention(), t.state.Retention))
+		if slices.Contains(t.state.RecentAlters, fingerprint) || (asAsked && req.GetDrop() == nil && req.GetRemove() == nil && req.GetMerge() == nil) {
 			return &wire.Outcome{Table: t.Info(), TotalsLag: t.Tidying()}
 		}
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
@@ -74,18 +72,18 @@ func (c *Catalog) alterTable(cmd *wire.Command, req *tampv1.AlterTableRequest) *
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "table %q was exported, so deleting could remove files that a manifest names. "+
 			`If nothing needs them, run "tamp resume --deleting --exported" on it`, req.GetTable())
 	}
-	if open := t.deletions.GetOpen(); exported && !t.exported && len(open) > 0 {
+	if open := t.state.Deletions.GetOpen(); exported && !t.state.Exported && len(open) > 0 {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "deletion %d of table %q is open, and a manifest would have its rows: wait for it, or cancel it", open[0].Shown.Number, req.GetTable())
 	}
-	if exported && t.Phase() == PhaseExported && (req.GetDrop() != nil || req.GetRemove() != nil || t.shortenedBy(req.GetRetention())) {
-		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%s", t.noWrites())
+	if exported && t.Phase() == table.PhaseExported && (req.GetDrop() != nil || req.GetRemove() != nil || t.state.ShortenedBy(req.GetRetention())) {
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%s", t.state.NoWrites())
 	}
-	if refusal := cmp.Or(t.judgeOptions(spec.GetFormatOptions()), t.judgeTies(spec, req), t.judgeJoining(spec, req), t.judgeDownsampling(spec, req), t.judgeMisfit(cmd.GetMisfit())); refusal != nil {
+	if refusal := cmp.Or(t.state.JudgeOptions(spec.GetFormatOptions()), t.judgeTies(spec, req), t.state.JudgeJoining(spec, req), t.state.JudgeDownsampling(spec, req), t.state.JudgeMisfit(cmd.GetMisfit())); refusal != nil {
 		return refusal
 	}
-	routine := t.onlyMovesCutoff(req)
-	extended := TableID(cmd.GetExtends().GetTable()) == t.table && cmd.GetExtends().GetRevision() == t.revision
-	if refusal := t.judgeColumns(spec, extended); refusal != nil {
+	routine := t.state.OnlyMovesCutoff(req)
+	extended := TableID(cmd.GetExtends().GetTable()) == t.state.TableID && cmd.GetExtends().GetRevision() == t.state.Revision
+	if refusal := t.state.JudgeColumns(spec, extended); refusal != nil {
 		return refusal
 	}
 	// Only this change can be refused, so it comes first.
@@ -105,34 +103,34 @@ func (c *Catalog) alterTable(cmd *wire.Command, req *tampv1.AlterTableRequest) *
 		c.retain(t, req.GetRetention())
 	}
 	c.touch(t)
-	t.revision++
+	t.state.Revision++
 	c.alterJoining(t, req)
 	if req.GetResumeDeletions() {
 		c.pauseDeletions(t, false)
 	}
-	if exported != t.exported || !proto.Equal(spec, t.spec) {
+	if exported != t.state.Exported || !proto.Equal(spec, t.state.Spec) {
 		c.epoch++
 	}
 	c.noteOptions(t, spec.GetFormatOptions(), extended)
-	needed, downsampling := t.cached.needs, t.spec.GetDownsampling()
+	needed, downsampling := t.state.CachedSpec.Capabilities, t.state.Spec.GetDownsampling()
 	c.noteStrictAppends(t, spec)
-	t.setSpec(spec)
+	t.state.SetSpec(spec)
 	c.noteNeeds(t, needed)
 	if req.GetDownsampling() != nil {
 		c.noteDownsampling(t, downsampling)
 	}
 	if !routine {
-		t.rememberAlter(fingerprint)
+		t.state.RememberAlter(fingerprint)
 	}
-	if cells := t.Widened(req.GetMerge()); cells != nil {
-		kept := t.forced[max(0, len(t.forced)+1-maxForcedMerges):]
-		t.forced = append(slices.Clip(kept), &wire.ForcedMerge{Cells: cells, Through: uint64(t.lastPosition)})
+	if cells := t.state.Widened(req.GetMerge()); cells != nil {
+		kept := t.state.ForcedMerges[max(0, len(t.state.ForcedMerges)+1-maxForcedMerges):]
+		t.state.ForcedMerges = append(slices.Clip(kept), &wire.ForcedMerge{Cells: cells, Through: uint64(t.state.LastPosition)})
 	}
-	if t.deletingPaused && !deletingPaused {
-		c.suspects.Insert(t.table)
+	if t.state.DeletingPaused && !deletingPaused {
+		c.suspects.Insert(t.state.TableID)
 	}
-	t.wasHandedOver = t.wasHandedOver || t.exported && !exported && !t.borrowed && c.Level() >= wire.Level4
-	t.mergingPaused, t.deletingPaused, t.exported = mergingPaused, deletingPaused, exported
+	t.state.WasHandedOver = t.state.WasHandedOver || t.state.Exported && !exported && !t.state.Borrowed && c.Level() >= wire.Level4
+	t.state.MergingPaused, t.state.DeletingPaused, t.state.Exported = mergingPaused, deletingPaused, exported
 	if req.Exported != nil && !exported {
 		c.endOldExport(t)
 	}
@@ -140,55 +138,21 @@ func (c *Catalog) alterTable(cmd *wire.Command, req *tampv1.AlterTableRequest) *
 	if req.GetPolicy() != nil || req.MergingPaused != nil {
 		c.tableChanged(t)
 	} else if req.GetMerge() != nil {
-		c.observer.Forced(t, t.Widened(req.GetMerge()))
+		c.observer.Forced(t, t.state.Widened(req.GetMerge()))
 	}
 	return &wire.Outcome{Table: t.Info(), TotalsLag: t.Tidying()}
-}
-
-// shortenedBy reports whether a retention would drop windows sooner than the table's own, which an export carries.
-func (t *tableState) shortenedBy(r *tampv1.Retention) bool {
-	had := t.retention
-	return r.GetSeconds() != 0 && (had == nil || r.GetSeconds()+r.GetWindowSeconds() < had.GetSeconds()+had.GetWindowSeconds())
 }
 
 // fingerprintOf leaves out where a file to remove is, since a node fills that in, and finds no file for a retry.
 func fingerprintOf(req *tampv1.AlterTableRequest) uint64 {
 	if req.GetRemove().GetIn() != nil {
-		req = clone(req)
+		req = table.CloneMessage(req)
 		req.Remove.In = nil
 	}
 	if req.GetDownsampling() != nil {
-		req = clone(req)
+		req = table.CloneMessage(req)
 		req.Downsampling.Before, req.FormatOptions, req.Schema, req.CheckedVersion = 0, "", "", nil // A node fills these in too.
 	}
 	encoded, _ := req.MarshalVT() // It came out of an entry.
 	return xxhash.Sum64(encoded)
-}
-
-// rememberAlter lets a retry hear that its request was carried out, even after a few later ones.
-func (t *tableState) rememberAlter(fingerprint uint64) {
-	kept := t.recentAlters[max(0, len(t.recentAlters)+1-maxRecentAlters):]
-	t.recentAlters = append(slices.Clip(kept), fingerprint)
-}
-
-// onlyMovesCutoff reports whether a request is one of those that the leader makes as time passes. They are
-// too many to remember.
-func (t *tableState) onlyMovesCutoff(req *tampv1.AlterTableRequest) bool {
-	if t.retention == nil || req.GetRetention() == nil {
-		return false
-	}
-	moved := clone(t.retention)
-	moved.Cutoff = req.GetRetention().GetCutoff()
-	return proto.Equal(req, &tampv1.AlterTableRequest{Table: req.GetTable(), Id: uint64(t.table), Revision: t.revision, Retention: moved})
-}
-
-// Forced reports whether an operator has asked for the run at a place to be merged without waiting.
-// A job's run takes its oldest input's place, so the request holds until one run is left.
-func (t *tableState) Forced(at Place) bool {
-	for _, f := range t.forced {
-		if at.Position <= Position(f.GetThrough()) && at.In(f.GetCells()) {
-			return true
-		}
-	}
-	return false
 }

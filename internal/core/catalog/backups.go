@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -79,7 +80,7 @@ func FollowStepOf(b *wire.Backups, shard uint32) *wire.BackupStep {
 
 // WithoutCounters returns a copy of all that others need to know of a hold.
 func WithoutCounters(h *wire.BackupHold) *wire.BackupHold {
-	h = clone(h)
+	h = table.CloneMessage(h)
 	h.LastCounter, h.Open, h.Unspent = 0, nil, nil
 	return h
 }
@@ -98,7 +99,7 @@ func (c *Catalog) backupStep(step *wire.BackupStep) *wire.Outcome {
 }
 
 func (c *Catalog) takeBackupStep(step *wire.BackupStep) *wire.Outcome {
-	b := c.backups.change()
+	b := c.backups.Change()
 	switch step.Kind {
 	case wire.BackupStep_KIND_BEGIN:
 		return c.beginBackup(step)

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/view/collect"
+	"github.com/quarrystone/tamp/internal/core/view/listing"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -97,7 +99,7 @@ func (c *backedUp) beginJob(positions []Position) *wire.Command {
 
 func liveIn(c *Catalog) (paths map[string]bool, positions []Position) {
 	paths = map[string]bool{}
-	c.TableByID(rules.MaxShards).Image().List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
+	listing.Runs(c.TableByID(rules.MaxShards).Image(), &tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
 		paths[run.Files[0].Path], positions = true, append(positions, Position(run.Position))
 		return true
 	})
@@ -159,15 +161,15 @@ func TestExactlyTheFilesThatBackupsNameAreKept(t *testing.T) {
 				maps.Copy(want, paths)
 			}
 			maps.DeleteFunc(want, func(path string, _ bool) bool { return live[path] })
-			for from, name := range table.keptFiles {
-				kept[table.path(from, name)] = true
+			for from, name := range table.state.EachKeptFile {
+				kept[table.state.Path(from, name)] = true
 			}
 			if mostKept = max(mostKept, len(kept)); !maps.Equal(kept, want) {
 				t.Fatalf("seed %d, step %d: keeps %v, want %v", seed, step, kept, want)
 			}
 			// Nothing is collected here, so a file that the table has forgotten has leaked.
 			maps.Copy(everLive, live)
-			if lost := c.Sweep([]TableID{rules.MaxShards}).Orphans(slices.Collect(maps.Keys(everLive))); len(lost) > 0 {
+			if lost := collect.NewSweep(c.Sweep([]TableID{rules.MaxShards})).Orphans(slices.Collect(maps.Keys(everLive))); len(lost) > 0 {
 				t.Fatalf("seed %d, step %d: %v are neither live, kept nor garbage", seed, step, lost)
 			}
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/flatmap"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -24,10 +25,8 @@ import (
 // What BeginIngest would have checked is checked when the token is first heard of, except admission: overload
 // may not refuse a result. Admission holds back blocks instead.
 
-const (
-	// A block lasts this many times as long as a lease, so that a slow writer seldom needs a new one.
-	blockLeases = 4
-)
+// A block lasts this many times as long as a lease, so that a slow writer seldom needs a new one.
+const blockLeases = 4
 
 type block struct {
 	// The block's own counter. Its tokens have the next ones.
@@ -58,7 +57,7 @@ func (b *block) covers(counter uint64) bool {
 // A blockSet holds the blocks that have unspent tokens.
 type blockSet struct {
 	byCounter  btree.Map[uint64, *block]
-	byDeadline *btree.BTreeG[timed]
+	byDeadline *btree.BTreeG[table.TimedID]
 	// Counts of unspent tokens.
 	unspent int
 	byOwner flatmap.Map[uint64, int]
@@ -86,7 +85,7 @@ func (s *blockSet) find(counter uint64) *block {
 
 func (s *blockSet) add(b *block) {
 	s.byCounter.Set(b.counter, b)
-	s.byDeadline.Set(timed{b.deadlineMs, b.counter})
+	s.byDeadline.Set(table.TimedID{TimeMs: b.deadlineMs, ID: b.counter})
 	s.count(b, int(b.unspent))
 }
 
@@ -153,12 +152,12 @@ func (c *Catalog) leaseOfUnspent(b *block, owner uint64, token wire.Token) (*lea
 	c.spending = lease{counter: token.Counter, kind: wire.LeaseKind_LEASE_KIND_INGEST, table: t, owner: b.owner, block: b}
 	var reason string
 	switch {
-	case t == nil || t.dropped:
+	case t == nil || t.state.Dropped:
 		reason = "the table was dropped"
-	case token.Revision < t.optionsRevision || token.Revision > t.revision:
+	case token.Revision < t.state.OptionsRevision || token.Revision > t.state.Revision:
 		reason = "the table's format options have changed since the ingest's files were written"
 	default:
-		if reason = cmp.Or(t.noWrites(), t.unfitWriter(b.capabilities)); reason == "" {
+		if reason = cmp.Or(t.state.NoWrites(), t.state.UnfitWriter(b.capabilities)); reason == "" {
 			return &c.spending, nil
 		}
 	}
@@ -210,7 +209,7 @@ func (c *Catalog) closeBlock(b *block) {
 	s := &c.blocks
 	s.count(b, -int(b.unspent))
 	s.byCounter.Delete(b.counter)
-	s.byDeadline.Delete(timed{b.deadlineMs, b.counter})
+	s.byDeadline.Delete(table.TimedID{TimeMs: b.deadlineMs, ID: b.counter})
 	s.recent = nil
 }
 
@@ -251,33 +250,19 @@ func (c *Catalog) countUnspent(b *block) (n int) {
 	return n
 }
 
-// openTokens are those under which a result may still commit. Every backup keeps a set, so the many that are
-// unspent are kept as ranges.
-type openTokens struct {
-	leases []uint64 // Rising.
-	// The first counter of each range, and then the one after its last. Rising.
-	unspent []uint64
-}
-
-func (o openTokens) has(counter uint64) bool {
-	_, leased := slices.BinarySearch(o.leases, counter)
-	boundsPassed, _ := slices.BinarySearch(o.unspent, counter+1)
-	return leased || boundsPassed%2 == 1
-}
-
-func (c *Catalog) openTokens() (o openTokens) {
+func (c *Catalog) openTokens() (o table.OpenTokens) {
 	for l := range c.leases.all {
 		if l.kind != wire.LeaseKind_LEASE_KIND_PIN {
-			o.leases = append(o.leases, l.counter)
+			o.Leases = append(o.Leases, l.counter)
 		}
 	}
-	slices.Sort(o.leases)
+	slices.Sort(o.Leases)
 	c.blocks.byCounter.Scan(func(_ uint64, b *block) bool {
 		for counter := range c.unspentOf(b) {
-			if n := len(o.unspent); n > 0 && o.unspent[n-1] == counter {
-				o.unspent[n-1]++
+			if n := len(o.Unspent); n > 0 && o.Unspent[n-1] == counter {
+				o.Unspent[n-1]++
 			} else {
-				o.unspent = append(o.unspent, counter, counter+1)
+				o.Unspent = append(o.Unspent, counter, counter+1)
 			}
 		}
 		return true

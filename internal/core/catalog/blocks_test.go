@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -41,7 +42,7 @@ func TestABackupKeepsUnspentTokensAsRanges(t *testing.T) {
 	c.do(c.backUp()...)
 	hold := reloaded(t, c.Catalog).Backups().GetHolds()[0]
 	for i, lease := range tokens {
-		if got := committedBefore(hold, lease.GetToken().GetCounter()); got != spent[i] {
+		if got := table.CommittedBefore(hold, lease.GetToken().GetCounter()); got != spent[i] {
 			t.Errorf("the backup names the files of token %d: %v", i, got)
 		}
 	}

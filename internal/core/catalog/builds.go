@@ -3,14 +3,12 @@ package catalog
 import (
 	"slices"
 
+	"github.com/quarrystone/tamp/internal/core/table"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-const (
-	// A build's number takes at most two bytes of a run.
-	maxBuilds = 1<<14 - 1
-	noBuild   = 0
-)
+// A build's number takes at most two bytes of a run.
+const maxBuilds = 1<<14 - 1
 
 // A buildList numbers, from 1, the builds that have committed a job. It only grows, so images share it.
 type buildList struct {
@@ -35,18 +33,11 @@ func (l *buildList) number(name string) uint64 {
 // numberBuild returns the number by which a new run of a table names a build.
 func (c *Catalog) numberBuild(t *Table, name string) uint64 {
 	l := &c.builds
-	if l.recent == noBuild || l.names[l.recent-1] != name {
+	if l.recent == table.NoBuild || l.names[l.recent-1] != name {
 		l.recent = l.number(name)
 	}
-	t.builds = l.names
+	t.state.Builds = l.names
 	return l.recent
-}
-
-func buildName(number uint64, names []string) string {
-	if number != noBuild && number <= uint64(len(names)) {
-		return names[number-1]
-	}
-	return ""
 }
 
 // Blocked reports whether workers of a build may have no jobs.

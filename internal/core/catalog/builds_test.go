@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/quarrystone/tamp/internal/core/table"
+	"github.com/quarrystone/tamp/internal/core/view/listing"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -14,7 +16,7 @@ func TestARunNamesItsBuildAcrossASnapshot(t *testing.T) {
 	churn(t, c, 6)
 	for _, c := range []*Catalog{c, reloaded(t, c)} {
 		var builds []string
-		c.Table("t").Image().List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
+		listing.Runs(c.Table("t").Image(), &tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
 			builds = append(builds, run.GetBuild())
 			return true
 		})
@@ -30,7 +32,7 @@ func TestBuildsPastTheLimitGoUnnamed(t *testing.T) {
 	for i := range maxBuilds {
 		l.number(fmt.Sprint(i))
 	}
-	if l.number("one more") != noBuild || l.number("7") != 8 {
+	if l.number("one more") != table.NoBuild || l.number("7") != 8 {
 		t.Fatal("a full list must keep its numbers, and give no more")
 	}
 }

@@ -4,15 +4,16 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quarrystone/tamp/internal/core/table"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // In this package's tests, a table with a weight of 999 needs the capability "f+new".
 func init() {
-	usual := needsOf
-	needsOf = func(spec *tampv1.TableSpec) needs {
+	usual := table.CapabilitiesOf
+	table.CapabilitiesOf = func(spec *tampv1.TableSpec) table.Capabilities {
 		if spec.GetPolicy().GetWeight() == 999 {
-			return needs{ofWriters: "f+new", ofWorkers: "f+new"}
+			return table.Capabilities{OfWriters: "f+new", OfWorkers: "f+new"}
 		}
 		return usual(spec)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/hashtrie"
 	"github.com/quarrystone/tamp/internal/core/pager"
 	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -77,7 +78,7 @@ type Catalog struct {
 	verdicts verdictMemory
 	builds   buildList
 	ledger   ledger
-	backups  backups
+	backups  table.BackupHolds
 	chain    chainstate.State
 
 	parts  []part   // See parts.go.
@@ -89,28 +90,28 @@ type Catalog struct {
 	gauges         gauges
 	digests        digests
 	tablesInOrder  btree.Map[TableID, *Table]
-	spent          *btree.BTreeG[timed] // Dropped tables with nothing left, by when they are forgotten.
-	formats        map[string]int       // How many tables have each.
+	spent          *btree.BTreeG[table.TimedID] // Dropped tables with nothing left, by when they are forgotten.
+	formats        map[string]int               // How many tables have each.
 	droppedIDs     droppedIDs
-	dueGarbage     *btree.BTreeG[timed]
-	blockedGarbage *btree.BTreeG[timed] // Taken out of dueGarbage until a pause or a pin ends.
-	holding        btree.Set[TableID]   // Tables with held garbage.
-	deleting       btree.Set[TableID]   // Tables with open deletions.
-	hadDeletions   btree.Set[TableID]   // Tables with deletions that have ended.
-	withUnneeded   btree.Set[TableID]   // Tables with unneeded objects.
-	keeping        btree.Set[TableID]   // Tables that keep files for backups.
-	retaining      btree.Set[TableID]   // Tables with a retention.
-	downsampling   btree.Set[TableID]   // Tables with an age of downsampling.
-	joiningTables  btree.Set[TableID]   // Tables with steps that join windows.
-	tidying        btree.Set[TableID]   // Tables with marks.
+	dueGarbage     *btree.BTreeG[table.TimedID]
+	blockedGarbage *btree.BTreeG[table.TimedID] // Taken out of dueGarbage until a pause or a pin ends.
+	holding        btree.Set[TableID]           // Tables with held garbage.
+	deleting       btree.Set[TableID]           // Tables with open deletions.
+	hadDeletions   btree.Set[TableID]           // Tables with deletions that have ended.
+	withUnneeded   btree.Set[TableID]           // Tables with unneeded objects.
+	keeping        btree.Set[TableID]           // Tables that keep files for backups.
+	retaining      btree.Set[TableID]           // Tables with a retention.
+	downsampling   btree.Set[TableID]           // Tables with an age of downsampling.
+	joiningTables  btree.Set[TableID]           // Tables with steps that join windows.
+	tidying        btree.Set[TableID]           // Tables with marks.
 	tidyPaused     tidyPause
 	tidyBudget     int // What is left of it in the entry being applied.
 	slabPool       runstore.Pool
 	suspects       btree.Set[TableID]
 	troubled       btree.Map[JobID, *Job] // Jobs that have failed.
 	failingJobs    int64
-	suspected      int64                      // Of the quarantined runs.
-	images         btree.Map[TableID, *Image] // Of the tables that are not in stale.
+	suspected      int64                            // Of the quarantined runs.
+	images         btree.Map[TableID, *table.Image] // Of the tables that are not in stale.
 	stale          []*Table
 	staleGoal      int       // How many the last Prepare left, or 0 after a Freeze.
 	activity       uint64    // See Activity.
@@ -137,7 +138,7 @@ type Catalog struct {
 	replaying   bool    // Nobody reads the outcomes of the entry being applied.
 	committedAt Version // Of the last result that committed.
 	scratch
-	ranking *btree.BTreeG[timed] // See rankOf.
+	ranking *btree.BTreeG[table.TimedID] // See rankOf.
 }
 
 // scratch is the buffers that the apply reuses. Nothing in them outlasts a command.
@@ -168,7 +169,7 @@ func NewAtLevel(level, shard, incarnation uint32, settings *tampv1.Settings) *Ca
 	return &Catalog{
 		shard:          shard,
 		incarnations:   []uint32{incarnation},
-		cluster:        cluster.Record{Version: 1, Settings: overlay(defaultSettings, settings), Level: max(level, wire.BaseLevel)},
+		cluster:        cluster.Record{Version: 1, Settings: table.OverlayMessage(defaultSettings, settings), Level: max(level, wire.BaseLevel)},
 		totals:         &wire.Totals{},
 		pager:          p,
 		verdicts:       verdictMemory{pager: p},
@@ -185,7 +186,7 @@ func NewAtLevel(level, shard, incarnation uint32, settings *tampv1.Settings) *Ca
 		blockedGarbage: newTimedSet(),
 		spent:          newTimedSet(),
 		observer:       Nobody{},
-		backups:        backups{Backups: &wire.Backups{}},
+		backups:        table.BackupHolds{Backups: &wire.Backups{}},
 	}
 }
 
@@ -238,7 +239,7 @@ func (c *Catalog) GarbageFiles() uint64 { return uint64(c.gauges.garbage) }
 func (c *Catalog) Describe(s *tampv1.ShardStatus) {
 	s.Shard, s.Incarnation, s.TimeMs = c.shard, c.Incarnation(), uint64(c.timeMs)
 	s.Tables, s.Files = uint64(len(c.byName)), uint64(c.gauges.files)
-	s.BacklogRuns = backlog(c.gauges.pairs, c.gauges.quarantined)
+	s.BacklogRuns = table.Backlog(c.gauges.pairs, c.gauges.quarantined)
 	s.GarbageFiles, s.HeldFiles = uint64(c.gauges.garbage), uint64(c.gauges.held)
 	s.GarbageOverdueMs = c.garbageOverdueMs()
 	c.describeBackups(s)

@@ -23,33 +23,33 @@ func (c *Catalog) closedCell(t *Table, cell Cell, by entrance) string {
 	if by.imported != nil {
 		return cmp.Or(t.closedWindows(cell.Window, by.imported.LastWindow()), c.overwritesFolded(t, cell, by.dryRun))
 	}
-	return cmp.Or(t.closedWindows(cell.Window, cell.Window), t.uncorrectable(cell, by.replace))
+	return cmp.Or(t.closedWindows(cell.Window, cell.Window), t.state.Uncorrectable(cell, by.replace))
 }
 
 func (t *Table) closedWindows(first, last int64) string {
-	return cmp.Or(t.expired(last), t.impossibleWindow(first))
+	return cmp.Or(t.state.Expired(last), t.state.ImpossibleWindow(first))
 }
 
 // overwritesFolded says why an imported run could hide a folded row of its cell, or returns "". Folded rows come by imports,
 // restores and clones too, and nothing marks them then, so any run from before this import may have some.
 func (c *Catalog) overwritesFolded(t *Table, cell Cell, dryRun bool) string {
-	if reason := t.uncorrectable(cell, nil); reason != "" && t.mergedBytes > 0 {
+	if reason := t.state.Uncorrectable(cell, nil); reason != "" && t.state.MergedBytes > 0 {
 		return reason
 	}
 	// A door makes a dry run of each import, which changes nothing and so needs no level.
-	if !dryRun && c.Level() < wire.Level4 || t.spec.GetDownsampling() == nil || !t.NewestWins() || cell.Window > t.lastFoldedWindow() {
+	if !dryRun && c.Level() < wire.Level4 || t.state.Spec.GetDownsampling() == nil || !t.NewestWins() || cell.Window > t.state.LastFoldedWindow() {
 		return ""
 	}
 	if !slices.ContainsFunc(t.Around(t.beforeImport(cell), 1, nil), func(run Run) bool { return run.Position <= t.beforeImport(cell).Last }) {
 		return ""
 	}
-	return fmt.Sprintf("%s, and has rows of window %d that may be folded, which an imported row could not overwrite", t.describeFolded(), cell.Window)
+	return fmt.Sprintf("%s, and has rows of window %d that may be folded, which an imported row could not overwrite", t.state.DescribeFolded(), cell.Window)
 }
 
 // beforeImport returns the last place in a window's cell that is older than the import which is under way, or about to begin.
 func (t *Table) beforeImport(cell Cell) Span {
-	if t.importing {
-		return Place{Cell: t.home(cell), Position: t.importBegan}.Span()
+	if t.state.Importing {
+		return Place{Cell: t.state.HomeCell(cell), Position: t.state.ImportBegan}.Span()
 	}
-	return endOf(t.home(cell))
+	return endOf(t.state.HomeCell(cell))
 }

@@ -209,7 +209,7 @@ func (c *Catalog) AwaitedLink(r wire.Request, reply wire.Reply) uint64 {
 		committed := kind == tampv1.VerdictKind_VERDICT_KIND_COMMITTED || kind == tampv1.VerdictKind_VERDICT_KIND_ALREADY_COMMITTED
 		// A producer's duplicate says that an earlier ingest is safe, whichever token that had.
 		duplicate := kind == tampv1.VerdictKind_VERDICT_KIND_DUPLICATE || kind == tampv1.VerdictKind_VERDICT_KIND_SEQUENCE_USED
-		if duplicate || committed && !c.issuedTokens().has(token.Counter) && c.verdicts.lookUp(token.Counter).state&ofJob == 0 {
+		if duplicate || committed && !c.issuedTokens().Has(token.Counter) && c.verdicts.lookUp(token.Counter).state&ofJob == 0 {
 			return c.chain.GetInherited()
 		}
 	}

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"bufio"
-	"encoding/binary"
 	"fmt"
 	"io"
 	"math"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/core/segment"
-	"github.com/quarrystone/tamp/internal/wire"
 )
 
 // A checkpoint's root is a snapshot without its bulk. It lists only the tables that have changed since they woke, each with where its
@@ -36,7 +34,7 @@ func (c *Catalog) PrepareRoot() (done bool) {
 	c.noteFlushes()
 	for len(c.unsaved) > 0 && work > 0 {
 		t := c.unsaved[0]
-		if c.tables.Get(t.table) == t {
+		if c.tables.Get(t.state.TableID) == t {
 			work = c.save(t, work)
 		}
 		if work > 0 {
@@ -105,24 +103,6 @@ func ReadNamed(from io.Reader, store segment.Store) (c *Catalog, named *segment.
 // Open reads a checkpoint's root, and the items that it takes to index every table and to hold every job's runs.
 func Open(root io.Reader, disk *segment.Writer) (*Catalog, error) { return load(root, disk, true) }
 
-// storedHeader is wholeHeader with this replica's own part, for a table that is saved.
-func (t *tableState) storedHeader() *wire.TableHeader {
-	h, s := t.wholeHeader(), t.size
-	h.Stored = make([]byte, 0, 160)
-	for _, n := range [...]uint64{s.runs, s.files, s.bytes, s.rows, s.untimedRuns, s.overlaidRows, uint64(t.pairs)} {
-		h.Stored = binary.AppendUvarint(h.Stored, n)
-	}
-	h.Stored, h.StoredQueues = t.runs.AppendRoot(h.Stored), t.storedQueues()
-	return h
-}
-
-// loadStored returns the root of the table's runs.
-func (t *tableState) loadStored(h *wire.TableHeader) string {
-	r := runstore.NewReader(string(h.GetStored()))
-	t.size, t.pairs = size{r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint()}, int64(r.Uvarint())
-	return r.Rest()
-}
-
 func (w *snapshotWriter) slabs(l *runstore.List) {
 	for packed := range l.Slabs {
 		w.string(packed)
@@ -154,8 +134,8 @@ func (c *Catalog) loadShelves(r *snapshotReader) error {
 			id, packed, restless := c.tableID(number*tablesPerShelf+place), strings.Clone(item.Text()), true
 			if packed != "" && c.tables.Get(id) == nil {
 				t := c.unpackSleeper(packed)
-				if t.table != id {
-					return fmt.Errorf("table %d is in the place of table %d", t.table, id)
+				if t.state.TableID != id {
+					return fmt.Errorf("table %d is in the place of table %d", t.state.TableID, id)
 				}
 				c.indexTable(t)
 				c.sleepers.count(t, 1)
@@ -182,7 +162,7 @@ func (c *Catalog) Move(lane segment.Lane, owner uint64, at segment.Ref, item str
 		case owner == shelfOwner:
 			c.shelves.move(c.pager, at, item)
 		default:
-			if t := c.wakeBriefly(TableID(owner)); t != nil && t.runs.Move(lane, at, item) {
+			if t := c.wakeBriefly(TableID(owner)); t != nil && t.state.RunList.Move(lane, at, item) {
 				c.noteUnsaved(t)
 			}
 		}
@@ -192,7 +172,7 @@ func (c *Catalog) Move(lane segment.Lane, owner uint64, at segment.Ref, item str
 // EachRef visits every item that the state reaches. It waits for the disk.
 func (c *Catalog) EachRef(visit func(segment.Ref)) {
 	for t := range c.TablesAfter(0) {
-		t.runs.EachRef(visit)
+		t.state.RunList.EachRef(visit)
 	}
 	for i := range c.shedding.discarded {
 		c.shedding.discarded[i].EachRef(visit)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/segment"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -42,11 +43,11 @@ func (c *Catalog) Clone(genesis *tampv1.Genesis) (*Catalog, error) {
 	}
 	ancestry.set(next, &wire.Ancestry{Parents: slices.Insert(slices.Clone(c.Parents()), 0, genesis.GetClonedFrom())})
 	for t := range c.TablesAfter(0) {
-		if t.dropped {
+		if t.state.Dropped {
 			continue
 		}
 		if err := next.cloneTable(t); err != nil {
-			return nil, fmt.Errorf("table %q: %w", t.spec.GetName(), err)
+			return nil, fmt.Errorf("table %q: %w", t.state.Spec.GetName(), err)
 		}
 		next.ShedAtOnce(loadingBytes)
 	}
@@ -55,46 +56,46 @@ func (c *Catalog) Clone(genesis *tampv1.Genesis) (*Catalog, error) {
 
 func (c *Catalog) cloneTable(old *Table) (err error) {
 	c.lastTable++
-	t, image := c.addTable(c.tableID(c.lastTable), withDownsamplingPaused(old.spec)), old.Image()
+	t, image := c.addTable(c.tableID(c.lastTable), withDownsamplingPaused(old.state.Spec)), old.Image()
 	c.name(t)
 	c.indexDownsampling(t)
-	c.setJoining(t, withJoiningPaused(old.joining))
+	c.setJoining(t, table.WithJoiningPaused(old.state.Joining))
 	c.raiseSequences(t, slices.Collect(image.Producers))
-	changed := old.changedElsewhere
-	image.List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
+	changed := old.state.ChangedElsewhere
+	image.UnpackedRuns(func(run *tampv1.Run) bool {
 		e := c.entryOf(t, run)
 		for _, f := range run.GetFiles() {
 			c.ledger.set(f.GetPath(), e)
 		}
-		t.importedRuns, t.borrowed, changed = t.importedRuns+1, true, changed || madeByTamp(run)
-		if old.deletions.GetLast() > 0 {
-			t.lastPosition = Position(run.GetPosition()) - 1 // It must stay on its side of each fence.
+		t.state.ImportedRuns, t.state.Borrowed, changed = t.state.ImportedRuns+1, true, changed || madeByTamp(run)
+		if old.state.Deletions.GetLast() > 0 {
+			t.state.LastPosition = Position(run.GetPosition()) - 1 // It must stay on its side of each fence.
 		}
-		c.addRuns(t, rules.PackImported(run), imported)
-		c.table(t.table) // A use keeps it awake.
+		c.addRuns(t, rules.PackImported(run), table.ImportedOrigin)
+		c.table(t.state.TableID) // A use keeps it awake.
 		c.ShedAtOnce(4 * loadingBytes)
 		err = rules.CheckOutsideRoot(c.Settings().GetRoot(), run)
 		return err == nil
 	})
-	t.runs.FlushAll()
-	t.changedElsewhere = c.Level() >= wire.Level4 && changed
+	t.state.RunList.FlushAll()
+	t.state.ChangedElsewhere = c.Level() >= wire.Level4 && changed
 	c.cloneDeletions(t, old)
-	t.mergingPaused, t.importing, t.importName = old.mergingPaused, old.importing, old.importName
-	c.setRetention(t, old.retention)
-	t.unretainedWindowSeconds = old.unretainedWindowSeconds
+	t.state.MergingPaused, t.state.Importing, t.state.ImportName = old.state.MergingPaused, old.state.Importing, old.state.ImportName
+	c.setRetention(t, old.state.Retention)
+	t.state.UnretainedWindowSeconds = old.state.UnretainedWindowSeconds
 	return err
 }
 
 // cloneDeletions keeps the open ones, paused.
 func (c *Catalog) cloneDeletions(t, old *Table) {
-	if old.deletions.GetLast() == 0 {
+	if old.state.Deletions.GetLast() == 0 {
 		return
 	}
-	t.lastPosition, t.deletedRows = old.lastPosition, old.deletedRows
-	t.deletions = &wire.Deletions{Last: old.deletions.Last, LastRequest: old.deletions.LastRequest, Paused: len(old.deletions.Open) > 0}
-	t.deletions.SweptFrom, t.deletions.SweptDrops = old.deletions.SweptFrom, old.deletions.SweptDrops
-	for _, d := range old.deletions.Open {
-		t.deletions.Open = append(t.deletions.Open, &wire.SavedDeletion{Shown: d.Shown, Filter: d.Filter, Left: d.Left, Sweeps: d.Sweeps, Ordered: d.Ordered})
+	t.state.LastPosition, t.state.DeletedRows = old.state.LastPosition, old.state.DeletedRows
+	t.state.Deletions = &wire.Deletions{Last: old.state.Deletions.Last, LastRequest: old.state.Deletions.LastRequest, Paused: len(old.state.Deletions.Open) > 0}
+	t.state.Deletions.SweptFrom, t.state.Deletions.SweptDrops = old.state.Deletions.SweptFrom, old.state.Deletions.SweptDrops
+	for _, d := range old.state.Deletions.Open {
+		t.state.Deletions.Open = append(t.state.Deletions.Open, &wire.SavedDeletion{Shown: d.Shown, Filter: d.Filter, Left: d.Left, Sweeps: d.Sweeps, Ordered: d.Ordered})
 	}
 	c.indexDeletions(t)
 }

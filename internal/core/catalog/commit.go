@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -27,8 +28,8 @@ func (c *Catalog) commit(owner uint64, result *wire.Result) *wire.Outcome {
 		return c.endLate(l, fencedReason)
 	}
 	from := Origin{Incarnation: c.Incarnation(), Counter: l.counter}
-	if in := (folder{result.Root, result.Table}); in.table != 0 && in != l.table.folder {
-		return invalid("the paths start with %q, and not with the lease's prefix, %q", in.path(from, ""), l.table.path(from, ""))
+	if in := (table.Folder{Root: result.Root, TableID: result.Table}); in.TableID != 0 && in != l.table.state.Folder {
+		return invalid("the paths start with %q, and not with the lease's prefix, %q", in.Path(from, ""), l.table.state.Path(from, ""))
 	}
 	var fault *wire.Outcome
 	isJob := l.job != nil
@@ -43,12 +44,12 @@ func (c *Catalog) commit(owner uint64, result *wire.Result) *wire.Outcome {
 	if fault != nil {
 		return fault
 	}
-	committed := committedVerdict(l.table.version, wholeFingerprint(result))
+	committed := committedVerdict(l.table.state.Version, wholeFingerprint(result))
 	if isJob && c.Level() >= wire.Level4 {
 		committed.state |= ofJob
 	}
 	c.closeLease(l, committed)
-	c.committedAt = l.table.version
+	c.committedAt = l.table.state.Version
 	return nil
 }
 
@@ -60,10 +61,10 @@ func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from Origin) *wire.O
 	if Blocked(c.Settings(), j.build) {
 		return c.endLate(l, "an operator has blocked the worker's build")
 	}
-	in, out := c.leavingRuns.read(j.checkedInputs(), c.backups.inForce(), j), sumRuns(packed)
+	in, out := c.leavingRuns.read(j.checkedInputs(), c.backups.InForce(), j), sumRuns(packed)
 	switch {
-	case out.runs > 1:
-		return invalid("a job's outputs are one run, not %d", out.runs)
+	case out.Runs > 1:
+		return invalid("a job's outputs are one run, not %d", out.Runs)
 	case req.Producer != "" || req.Rare.GetReplaces() != "" || req.Rare.GetReplace() != nil:
 		return invalid("only an ingest has a producer, or a path or cells to replace")
 	case req.Rare.GetColumns() != nil || isGuarded(req):
@@ -86,7 +87,7 @@ func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from Origin) *wire.O
 		return nil
 	}
 	var files []File
-	if out.files > 0 {
+	if out.Files > 0 {
 		flags := runstore.FlagIf(j.mayDropTombstones || in.tombstones == runstore.NoTombstones, runstore.Purged)
 		files = c.newFiles(new(runstore.First(packed)), runstore.Maker{Origin: from, Build: c.numberBuild(t, j.build)}, flags)
 		if j.stampOutputs(files); flags == 0 {
@@ -96,10 +97,10 @@ func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from Origin) *wire.O
 	backlog := t.Backlog()
 	c.replaceInputs(j, in, files, from)
 	c.mergedRuns += backlog - min(backlog, t.Backlog())
-	c.totals.RetiredFiles += in.files - min(in.files, out.files)
-	c.totals.MergedBytes += out.bytes
-	t.mergedBytes += out.bytes
-	t.deletedRows += req.Drops.Deleted
+	c.totals.RetiredFiles += in.Files - min(in.Files, out.Files)
+	c.totals.MergedBytes += out.Bytes
+	t.state.MergedBytes += out.Bytes
+	t.state.DeletedRows += req.Drops.Deleted
 	return nil
 }
 
@@ -114,7 +115,7 @@ func (c *Catalog) replaceInputs(j *Job, in *leavingRuns, files []File, from Orig
 	}
 	facts := in.facts
 	facts.Last, facts.Probed = j.lastAdjacentNumber(facts.Last), j.mayDropTombstones && in.probe.Probed()
-	c.buf = t.appendLive(c.buf[:0], output, facts, files)
+	c.buf = t.state.AppendLive(c.buf[:0], output, facts, files)
 	around, replaced := c.replaceCell(t, j.spans[0], in, c.buf)
 	if !replaced {
 		around = c.replaceRuns(t, j.spans[0], c.buf)
@@ -131,17 +132,17 @@ func (c *Catalog) replaceCell(t *Table, s Span, in *leavingRuns, packed []byte) 
 	if len(packed) == 0 || len(undoing.of(c).epochs) > 0 {
 		return nil, false
 	}
-	output, replaced := t.runs.ReplaceCell(s.Cell, in.packed, packed)
+	output, replaced := t.state.RunList.ReplaceCell(s.Cell, in.packed, packed)
 	if !replaced {
 		return nil, false
 	}
 	c.raiseVersion(t)
 	t.history.record(t, s)
 	c.newRuns = append(c.newRuns[:0], output)
-	before := in.size
-	before.overlaidRows = in.pairs.OverlaidRows
-	after, _ := t.measureRuns(c.newRuns)
-	c.setSize(t, t.size.minus(before.minus(after)), t.pairs-in.pairs.Pairs)
+	before := in.Size
+	before.OverlaidRows = in.pairs.OverlaidRows
+	after, _ := t.state.MeasureRuns(c.newRuns)
+	c.setSize(t, t.state.Size.Minus(before.Minus(after)), t.state.Pairs-in.pairs.Pairs)
 	return c.newRuns, true
 }
 

@@ -1,12 +1,10 @@
 package catalog
 
 import (
-	"cmp"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/quarrystone/tamp/internal/core/garbage"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -21,7 +19,7 @@ func init() {
 		check: unchecked[*wire.Condemn], tableID: (*wire.Condemn).GetTable, apply: (*Catalog).condemn,
 		needs: func(c *Catalog, req *wire.Condemn) {
 			if t := c.table(TableID(req.GetTable())); t != nil {
-				t.garbage.Queue().Need(req.GetThrough()-1, req.GetThrough())
+				t.state.Garbage.Queue().Need(req.GetThrough()-1, req.GetThrough())
 			}
 		},
 	})
@@ -33,7 +31,7 @@ func (c *Catalog) Condemnations(limit int) func() []*wire.Command {
 	var tables []func() *wire.Condemn
 	if !c.deletingStopped() && c.HasStore() {
 		for t := range c.dueTables {
-			if t.garbage.Last() > t.condemnedThrough() && c.mayCondemnMore(t) {
+			if t.state.Garbage.Last() > t.state.CondemnedThrough() && c.mayCondemnMore(t) {
 				tables = append(tables, c.condemnationOf(t))
 			}
 		}
@@ -49,13 +47,13 @@ func (c *Catalog) Condemnations(limit int) func() []*wire.Command {
 }
 
 func (c *Catalog) condemnationOf(t *Table) func() *wire.Condemn {
-	req := &wire.Condemn{Table: uint64(t.table), Incarnation: c.Incarnation()}
-	records, condemned, due := *t.garbage.Queue(), t.condemnedThrough(), c.dueOf(t)
+	req := &wire.Condemn{Table: uint64(t.state.TableID), Incarnation: c.Incarnation()}
+	records, condemned, due := *t.state.Garbage.Queue(), t.state.CondemnedThrough(), c.dueOf(t)
 	records.Freeze(c.pager.View())
 	records.Cache()
 	return func() *wire.Condemn {
 		for number, packed := range records.After(condemned) {
-			if number > condemned+condemnStepRemovals || !due.covers(garbage.Parse(packed)) {
+			if number > condemned+condemnStepRemovals || !due.Covers(garbage.Parse(packed)) {
 				break
 			}
 			req.Through = number
@@ -67,9 +65,9 @@ func (c *Catalog) condemnationOf(t *Table) func() *wire.Condemn {
 // AllCondemned reports whether no garbage is left to condemn, apart from that of tables which a pause or a pin holds up.
 func (c *Catalog) AllCondemned() bool {
 	all := true
-	c.dueGarbage.Reverse(func(head timed) bool {
-		t := c.wakeBriefly(TableID(head.id))
-		all = t.condemnedThrough() >= t.garbage.Last()
+	c.dueGarbage.Reverse(func(head table.TimedID) bool {
+		t := c.wakeBriefly(TableID(head.ID))
+		all = t.state.CondemnedThrough() >= t.state.Garbage.Last()
 		return all
 	})
 	return all
@@ -79,7 +77,7 @@ func (c *Catalog) AllCondemned() bool {
 func (c *Catalog) AwaitingLink(condemnations []*wire.Command) (removals uint64) {
 	for _, cmd := range condemnations {
 		if t := c.wakeBriefly(TableID(cmd.GetCondemn().GetTable())); t != nil {
-			removals += t.condemned.GetThrough() - min(t.condemned.GetThrough(), c.deletableThrough(t))
+			removals += t.state.Condemned.GetThrough() - min(t.state.Condemned.GetThrough(), c.deletableThrough(t))
 		}
 	}
 	return removals
@@ -87,27 +85,27 @@ func (c *Catalog) AwaitingLink(condemnations []*wire.Command) (removals uint64) 
 
 // mayCondemnMore is false while an earlier condemnation's link is on its way. Adding to that would keep it waiting for ever.
 func (c *Catalog) mayCondemnMore(t *Table) bool {
-	link := t.condemned.GetLink()
+	link := t.state.Condemned.GetLink()
 	return link == c.chain.Next() || c.chain.IsAgreed(link)
 }
 
 // dueThrough reports whether the removals up to a number are due. Their times and stamps only rise, so it reads just the last.
 func (c *Catalog) dueThrough(t *Table, number uint64) bool {
-	for _, packed := range t.garbage.PackedAfter(number - 1) {
-		return c.dueOf(t).covers(garbage.Parse(packed))
+	for _, packed := range t.state.Garbage.PackedAfter(number - 1) {
+		return c.dueOf(t).Covers(garbage.Parse(packed))
 	}
 	return false
 }
 
 func (c *Catalog) condemn(req *wire.Condemn) *wire.Outcome {
 	t := c.table(TableID(req.GetTable()))
-	if t == nil || req.GetIncarnation() != c.Incarnation() || t.deletingPaused || c.deletingStopped() || !c.mayCondemnMore(t) {
+	if t == nil || req.GetIncarnation() != c.Incarnation() || t.state.DeletingPaused || c.deletingStopped() || !c.mayCondemnMore(t) {
 		return &wire.Outcome{}
 	}
-	if through := req.GetThrough(); through > t.condemnedThrough() && c.dueThrough(t, through) {
+	if through := req.GetThrough(); through > t.state.CondemnedThrough() && c.dueThrough(t, through) {
 		c.touch(t)
-		passed, _ := slices.BinarySearch(t.condemned.GetAhead(), through+1)
-		t.condemned = &wire.Condemned{Through: through, Link: c.chain.Next(), Earlier: c.deletableThrough(t), Ahead: t.condemned.GetAhead()[passed:]}
+		passed, _ := slices.BinarySearch(t.state.Condemned.GetAhead(), through+1)
+		t.state.Condemned = &wire.Condemned{Through: through, Link: c.chain.Next(), Earlier: c.deletableThrough(t), Ahead: t.state.Condemned.GetAhead()[passed:]}
 		// In a full store, a link is written only when one is wanted. And an entry that names a link counts as no change since.
 		if c.chain.GetFull() || c.cut != nil && c.Level() >= wire.Level4 {
 			c.wantLink()
@@ -116,53 +114,13 @@ func (c *Catalog) condemn(req *wire.Condemn) *wire.Outcome {
 	return &wire.Outcome{}
 }
 
-// condemnedThrough returns the number up to which every removal is condemned.
-func (t *tableState) condemnedThrough() uint64 {
-	return max(t.condemned.GetThrough(), t.garbage.Collected())
-}
-
-func (t *tableState) isCondemned(number uint64) bool {
-	_, ahead := slices.BinarySearch(t.condemned.GetAhead(), number)
-	return ahead || number <= t.condemnedThrough()
-}
-
-// condemnAhead keeps any table from taking back the files of the removals after a number. They are still deleted only in their turn.
-func (t *tableState) condemnAhead(after uint64) {
-	if after == t.garbage.Last() {
-		return
-	}
-	t.condemned = cmp.Or(proto.CloneOf(t.condemned), &wire.Condemned{})
-	for number := after + 1; number <= t.garbage.Last(); number++ {
-		t.condemned.Ahead = append(t.condemned.Ahead, number)
-	}
-}
-
 // deletableThrough returns the number of the last removal that every later history will have condemned too.
 func (c *Catalog) deletableThrough(t *Table) uint64 {
 	switch {
 	case !c.HasStore():
-		return t.garbage.Last()
-	case c.chain.IsAgreed(t.condemned.GetLink()):
-		return t.condemned.GetThrough()
+		return t.state.Garbage.Last()
+	case c.chain.IsAgreed(t.state.Condemned.GetLink()):
+		return t.state.Condemned.GetThrough()
 	}
-	return t.condemned.GetEarlier()
-}
-
-// Uncondemned yields the path of every file that the table has had and could take back.
-func (t *tableState) Uncondemned(yield func(string) bool) {
-	for from, name := range t.needed {
-		if !yield(t.path(from, name)) {
-			return
-		}
-	}
-	for number, packed := range t.garbage.PackedAfter(t.condemnedThrough()) {
-		if t.isCondemned(number) {
-			continue
-		}
-		for from, name := range garbage.Parse(packed).Files {
-			if !yield(t.path(from, name)) {
-				return
-			}
-		}
-	}
+	return t.state.Condemned.GetEarlier()
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/view/collect"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -42,7 +43,7 @@ func condemnAll(c *Catalog) {
 }
 
 func deletable(c *Catalog) (removals int) {
-	for _, g := range c.DueGarbage(10) {
+	for _, g := range collect.OpenGarbage(c.DueGarbage(10)) {
 		for range g.Due {
 			removals++
 		}
@@ -54,7 +55,7 @@ func deletable(c *Catalog) (removals int) {
 func importAndDrop(c *backedUp, files, pathBytes int) {
 	req := &tampv1.ImportRequest{Table: "t", Id: rules.MaxShards}
 	for i := range files {
-		path := fmt.Sprintf("old/%s-%d-%d", strings.Repeat("x", pathBytes), c.Table("t").version, i)
+		path := fmt.Sprintf("old/%s-%d-%d", strings.Repeat("x", pathBytes), c.Table("t").state.Version, i)
 		req.Runs = append(req.Runs, &tampv1.Run{Files: []*tampv1.File{{Path: path, Bytes: 1, Rows: 1}}})
 	}
 	c.do(&wire.Command{Op: &wire.Command_Import{Import: req}})
@@ -108,7 +109,7 @@ func TestTheNumbersOfRemovalsDoNotDependOnPackedSizes(t *testing.T) {
 	short, long := newBackedUp(), newBackedUp()
 	importAndDrop(short, 3000, 1)
 	importAndDrop(long, 3000, 300)
-	if a, b := short.Table("t").garbage.Last(), long.Table("t").garbage.Last(); a != b || a < 2 {
+	if a, b := short.Table("t").state.Garbage.Last(), long.Table("t").state.Garbage.Last(); a != b || a < 2 {
 		t.Errorf("%d removals with short paths, and %d with long ones", a, b)
 	}
 }

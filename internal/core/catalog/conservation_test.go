@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -70,7 +71,7 @@ func TestEachDigestThatBothSidesHaveMustAddUp(t *testing.T) {
 }
 
 func TestOverwrittenRowsNeedASurvivor(t *testing.T) {
-	job, in := &Job{Table: &Table{}, mayDropTombstones: true}, &contents{size: size{rows: 2}, lacking: ^runstore.FileFlags(0)}
+	job, in := &Job{Table: &Table{}, mayDropTombstones: true}, &contents{Size: table.Size{Rows: 2}, lacking: ^runstore.FileFlags(0)}
 	if checkConservation(job, in, &contents{}, wire.Drops{Overwritten: 2}) == nil {
 		t.Error("every row was overwritten, by none")
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -15,9 +16,6 @@ import (
 // that table: the source's files still have the rows that are deleted from the copy, and another restore would bring them back.
 // So each shard lists its copies, and keeps a forgotten one's deletions for as long as any backup from before.
 
-// Of a copy's deletions, only the latest are described.
-const maxCopysDeletions = 16
-
 var copies = registerRecord("copies", func(_ *Catalog, all *wire.Copies) error {
 	if !slices.IsSortedFunc(all.All, func(a, b *wire.Copy) int { return cmp.Compare(a.GetShown().GetId(), b.GetShown().GetId()) }) {
 		return errors.New("the copies are out of order")
@@ -25,26 +23,14 @@ var copies = registerRecord("copies", func(_ *Catalog, all *wire.Copies) error {
 	return nil
 })
 
-// source returns the table that this one was restored from, or 0. An import or a clone brings the producers of another cluster.
-func (t *tableState) source() TableID {
-	source := rules.RestoredFrom(t.spec.GetRestoring())
-	if source == 0 && t.importedRuns == 0 {
-		t.producers.Ascend(rules.RestorerPrefix, func(name string, _ producer) bool {
-			source = rules.RestoredFrom(name)
-			return source == 0 && strings.HasPrefix(name, rules.RestorerPrefix)
-		})
-	}
-	return source
-}
-
 func (c *Catalog) findCopy(id TableID) (index int, found bool) {
 	return slices.BinarySearchFunc(copies.get(c).GetAll(), uint64(id), func(listed *wire.Copy, id uint64) int { return cmp.Compare(listed.Shown.Id, id) })
 }
 
 // noteCopy follows a table's creation. An early release's restore shows only by its producer, so it also precedes a deletion and the drop.
 func (c *Catalog) noteCopy(t *Table) {
-	if i, listed := c.findCopy(t.table); !listed && c.Level() >= wire.Level4 && t.source() != 0 {
-		c.setCopies(slices.Insert(slices.Clone(copies.get(c).GetAll()), i, t.asListedCopy()))
+	if i, listed := c.findCopy(t.state.TableID); !listed && c.Level() >= wire.Level4 && t.state.SourceTable() != 0 {
+		c.setCopies(slices.Insert(slices.Clone(copies.get(c).GetAll()), i, t.state.AsListedCopy()))
 	}
 }
 
@@ -54,29 +40,25 @@ func (c *Catalog) setCopies(all []*wire.Copy) {
 
 // noteRevived lists a table that a rewind has put after its copies, or later ones of its name, since the ids no longer give their order.
 func (c *Catalog) noteRevived(t *Table, wasDropped bool) {
-	if last := max(t.table, c.droppedIDs.last(t.spec.GetName())); (wasDropped || last > t.table) && c.Level() >= wire.Level4 {
-		i, listed := c.findCopy(t.table)
-		revived := t.asListedCopy()
+	if last := max(t.state.TableID, c.droppedIDs.last(t.state.Spec.GetName())); (wasDropped || last > t.state.TableID) && c.Level() >= wire.Level4 {
+		i, listed := c.findCopy(t.state.TableID)
+		revived := t.state.AsListedCopy()
 		revived.Shown.Follows, revived.Shown.Early = uint64(last), c.lineOf(t).Early
-		c.setCopies(slices.Replace(slices.Clone(copies.get(c).GetAll()), i, i+int(flagBits(listed)), revived))
+		c.setCopies(slices.Replace(slices.Clone(copies.get(c).GetAll()), i, i+int(table.FlagBits(listed)), revived))
 	}
 }
 
 // lineOf returns a table's place among others, without its deletions.
 func (c *Catalog) lineOf(t *Table) *tampv1.TableCopy {
-	if i, listed := c.findCopy(t.table); listed {
+	if i, listed := c.findCopy(t.state.TableID); listed {
 		return copies.get(c).All[i].Shown
 	}
-	return t.asListedCopy().Shown
+	return t.state.AsListedCopy().Shown
 }
 
 // follows reports whether a table had its name after another of that name.
 func follows(table *tampv1.TableCopy, other TableID) bool {
 	return table.Id != uint64(other) && max(table.Id, table.Follows) >= uint64(other)
-}
-
-func (t *tableState) asListedCopy() *wire.Copy {
-	return &wire.Copy{Shown: &tampv1.TableCopy{Id: uint64(t.table), Table: t.spec.GetName(), Source: uint64(t.source())}}
 }
 
 // noteEarlierCopies follows a change of the level. The list is empty until level 4, and then begins with the copies that there are,
@@ -91,8 +73,8 @@ func (c *Catalog) noteEarlierCopies(oldLevel uint32) {
 		if c.tables.Get(id) == nil && !strings.Contains(c.shelves.header(id), rules.RestorerPrefix) {
 			continue
 		}
-		if t := c.peek(id); t.source() != 0 {
-			all = append(all, t.asListedCopy())
+		if t := c.peek(id); t.state.SourceTable() != 0 {
+			all = append(all, t.state.AsListedCopy())
 		}
 	}
 	for name, ids := range c.droppedIDs {
@@ -110,19 +92,19 @@ func (c *Catalog) noteEarlierCopies(oldLevel uint32) {
 
 // noteForgottenCopy precedes the forgetting of any table. One that followed another of its name may be a copy too.
 func (c *Catalog) noteForgottenCopy(t *Table) {
-	i, listed := c.findCopy(t.table)
-	namesakes := c.droppedIDs[t.spec.GetName()]
-	if c.Level() < wire.Level4 || !listed && (t.deletions.GetLast() == 0 || len(namesakes) == 0 || namesakes[0] == t.table) {
+	i, listed := c.findCopy(t.state.TableID)
+	namesakes := c.droppedIDs[t.state.Spec.GetName()]
+	if c.Level() < wire.Level4 || !listed && (t.state.Deletions.GetLast() == 0 || len(namesakes) == 0 || namesakes[0] == t.state.TableID) {
 		return
 	}
-	shown := t.withDeletions(c.lineOf(t))
-	all := slices.Replace(slices.Clone(copies.get(c).GetAll()), i, i+int(flagBits(listed)), &wire.Copy{Shown: shown, LastHold: c.backups.GetLast()})
+	shown := t.state.WithDeletions(c.lineOf(t))
+	all := slices.Replace(slices.Clone(copies.get(c).GetAll()), i, i+int(table.FlagBits(listed)), &wire.Copy{Shown: shown, LastHold: c.backups.GetLast()})
 	c.setCopies(slices.DeleteFunc(all, c.isPastCopy))
 }
 
 // isPastCopy reports whether a table is forgotten, and so is every backup from before that.
 func (c *Catalog) isPastCopy(listed *wire.Copy) bool {
-	older, _ := findHold(c.backups.Holds, listed.LastHold+1)
+	older, _ := table.FindHold(c.backups.Holds, listed.LastHold+1)
 	return older == 0 && !c.hasTable(TableID(listed.Shown.Id))
 }
 
@@ -131,25 +113,9 @@ func (c *Catalog) sourceOf(id TableID) TableID {
 		return TableID(copies.get(c).All[i].Shown.Source)
 	}
 	if t := c.peek(id); t != nil {
-		return t.source()
+		return t.state.SourceTable()
 	}
 	return 0
-}
-
-func (t *tableState) shownDeletions() (all []*tampv1.Deletion) {
-	for _, d := range t.allDeletions() {
-		all = append(all, t.show(d))
-	}
-	return all
-}
-
-func (t *tableState) withDeletions(line *tampv1.TableCopy) *tampv1.TableCopy {
-	latest := t.shownDeletions()
-	latest = slices.Clone(latest[max(0, len(latest)-maxCopysDeletions):])
-	return &tampv1.TableCopy{
-		Id: uint64(t.table), Table: t.spec.GetName(), Source: line.Source, Follows: line.Follows, Early: line.Early,
-		Deletions: latest, Unlisted: t.deletions.GetLast() - uint64(len(latest)),
-	}
 }
 
 // Copies returns the shard's tables that were restored from others, with their deletions.
@@ -157,7 +123,7 @@ func (c *Catalog) Copies() (all []*tampv1.TableCopy) {
 	for _, listed := range copies.get(c).GetAll() {
 		shown := listed.Shown
 		if t := c.peek(TableID(shown.Id)); t != nil {
-			shown = t.withDeletions(shown)
+			shown = t.state.WithDeletions(shown)
 		}
 		if !c.isPastCopy(listed) {
 			all = append(all, shown)
@@ -207,14 +173,14 @@ func sourcesOf(id uint64, copies []*tampv1.TableCopy) map[uint64]bool {
 
 // Remains says where a table came from, and if it was dropped, what keeps its files in the store.
 func (c *Catalog) Remains(id TableID, nowMs int64) *tampv1.TableCopy {
-	remains := &tampv1.TableCopy{Id: uint64(id), Source: uint64(c.sourceOf(id)), Dropped: c.peek(id) == nil || c.peek(id).dropped}
+	remains := &tampv1.TableCopy{Id: uint64(id), Source: uint64(c.sourceOf(id)), Dropped: c.peek(id) == nil || c.peek(id).state.Dropped}
 	if i, listed := c.findCopy(id); listed {
 		remains.Early = copies.get(c).All[i].Shown.Early
 	}
-	if t := c.peek(id); t != nil && t.dropped && t.forgetMs == 0 {
+	if t := c.peek(id); t != nil && t.state.Dropped && t.state.ForgetMs == 0 {
 		drop := &wire.SavedDeletion{Shown: &tampv1.Deletion{}}
 		if c.noteKeepers(t, drop); !t.Tidying() {
-			drop.LastHold = t.newestKeepingBackup()
+			drop.LastHold = t.state.NewestKeepingBackup()
 		}
 		remains.KeptBy, remains.ErasedUnixMs = c.keeperUntil(t, drop, nowMs)
 		if remains.KeptBy != "" {

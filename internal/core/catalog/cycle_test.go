@@ -8,6 +8,8 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/segment"
+	"github.com/quarrystone/tamp/internal/core/table"
+	"github.com/quarrystone/tamp/internal/core/view/collect"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -67,16 +69,16 @@ func (c *cycle) step(ingests int) {
 		cell := c.cells[i]
 		t := cell.table
 		added[t]++
-		cell.positions = append(cell.positions, t.lastPosition+Position(added[t]))
-		commands = append(commands, c.result(&tampv1.Token{Incarnation: 1, Counter: c.counter, TableId: uint64(t.table)}, t.table, cell.window, 1000))
+		cell.positions = append(cell.positions, t.state.LastPosition+Position(added[t]))
+		commands = append(commands, c.result(&tampv1.Token{Incarnation: 1, Counter: c.counter, TableId: uint64(t.state.TableID)}, t.state.TableID, cell.window, 1000))
 		c.counter, c.unspent = c.counter+1, c.unspent-1
-		if len(cell.positions) == defaultFanIn {
-			grant := &wire.Grant{Table: uint64(t.table), Partition: "tenant-0042/eu-west", Window: cell.window, Positions: wire.Convert[uint64](cell.positions), Session: 1, Call: c.counter, Worker: "worker", Build: "v1"}
+		if len(cell.positions) == table.DefaultFanIn {
+			grant := &wire.Grant{Table: uint64(t.state.TableID), Partition: "tenant-0042/eu-west", Window: cell.window, Positions: wire.Convert[uint64](cell.positions), Session: 1, Call: c.counter, Worker: "worker", Build: "v1"}
 			c.next, c.cells[i] = append(c.next, &wire.Command{Op: &wire.Command_Grant{Grant: grant}}), nil
 		}
 	}
 	if c.entries%500 == 0 {
-		for _, g := range c.DueGarbage(1000) {
+		for _, g := range collect.OpenGarbage(c.DueGarbage(1000)) {
 			report := &wire.Collected{Table: uint64(g.Table()), Incarnation: 1}
 			for removal := range g.Due {
 				report.Through = removal.Number
@@ -86,9 +88,9 @@ func (c *cycle) step(ingests int) {
 	}
 	for _, outcome := range c.apply(commands...) {
 		if lease := outcome.GetLease(); lease != nil {
-			table := TableID(outcome.GetTableId())
-			job := &tampv1.Job{Inputs: Unpack(outcome.GetPackedInputs(), "tamp", table)}
-			output := c.run(lease.GetToken(), table, 0, defaultFanIn*1000)
+			tableID := TableID(outcome.GetTableId())
+			job := &tampv1.Job{Inputs: Unpack(outcome.GetPackedInputs(), "tamp", tableID)}
+			output := c.run(lease.GetToken(), tableID, 0, table.DefaultFanIn*1000)
 			c.next = append(c.next, commitOf(&tampv1.CommitRequest{Token: lease.GetToken(), Runs: []*tampv1.Run{output}, InputsHash: job.InputsHash()}))
 		}
 	}
@@ -132,7 +134,7 @@ func TestReplicasAgreeWhateverTheyAreAsked(t *testing.T) {
 		replay(t, busy, [][]byte{entry})
 		clear(entry) // The catalog must keep no part of it.
 		if table := busy.tables.Get(busy.tableID(1 + random.Uint64N(3))); table != nil {
-			table.runs.FlushAll()
+			table.state.RunList.FlushAll()
 		}
 		if i%400 == 399 {
 			busy = reloaded(t, busy)

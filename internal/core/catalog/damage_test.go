@@ -11,6 +11,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/intact"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -33,18 +34,18 @@ func TestAKeptRunWithAFlippedBitIsNeverReleasedSweptOrSaved(t *testing.T) {
 		"its backup": func(string) int { return 1 },
 	}
 	uses := map[string]func(*Catalog, *Table){
-		"released": func(c *Catalog, t *Table) { c.releaseFront(t, &t.kept.recent, 1) },
+		"released": func(c *Catalog, t *Table) { c.releaseFront(t, &t.state.Kept.Recent, 1) },
 		"swept":    func(_ *Catalog, t *Table) { _ = slices.Collect(t.Known) },
 		"saved":    func(c *Catalog, _ *Table) { _, _ = c.Freeze().WriteTo(io.Discard) },
 	}
 	for where, damage := range damages {
 		for how, use := range uses {
-			c, table := withOneTable()
-			c.keep(table, keptRuns{first: 1, last: 1}, runstore.AppendPartial(runstore.AppendSuccessor(nil, Successor{}), Place{}, []File{{Name: "file-1"}}))
-			for _, packed := range table.kept.recent.All {
+			c, tbl := withOneTable()
+			c.keep(tbl, table.KeptRuns{First: 1, Last: 1}, runstore.AppendPartial(runstore.AppendSuccessor(nil, Successor{}), Place{}, []File{{Name: "file-1"}}))
+			for _, packed := range tbl.state.Kept.Recent.All {
 				unsafe.Slice(unsafe.StringData(packed), len(packed))[damage(packed)] ^= 1
 			}
-			if got := panicOf(func() { use(c, table) }); got != intact.Complaint("a table's records of removed files") {
+			if got := panicOf(func() { use(c, tbl) }); got != intact.Complaint("a table's records of removed files") {
 				t.Errorf("with a flip in %s, being %s ended with %v", where, how, got)
 			}
 		}
@@ -58,7 +59,7 @@ func TestNoJobIsMadeOfARunWithAFlippedBit(t *testing.T) {
 	} {
 		c, table := withOneTable()
 		at := Place{Position: 1}
-		table.runs.Splice(at, at, string(runstore.AppendRun(nil, at, Origin{}, []*tampv1.File{{Path: "file-1"}}, 0)))
+		table.state.RunList.Splice(at, at, string(runstore.AppendRun(nil, at, Origin{}, []*tampv1.File{{Path: "file-1"}}, 0)))
 		run := table.Around(at.Span(), 0, nil)[0]
 		unsafe.Slice(unsafe.StringData(run.Record), len(run.Record))[strings.Index(run.Record, "file-1")] ^= 1
 		if got := panicOf(func() { makeJob(c, table, run) }); got != intact.Complaint("a table's runs") {
@@ -70,10 +71,10 @@ func TestNoJobIsMadeOfARunWithAFlippedBit(t *testing.T) {
 func TestAJobThatWaitsIsNotGrantedAgainWithAFlippedBit(t *testing.T) {
 	c, table := withOneTable()
 	at := Place{Position: 1}
-	table.runs.Splice(at, at, string(runstore.AppendRun(nil, at, Origin{}, []*tampv1.File{{Path: "file-1"}}, 0)))
+	table.state.RunList.Splice(at, at, string(runstore.AppendRun(nil, at, Origin{}, []*tampv1.File{{Path: "file-1"}}, 0)))
 	j := c.reserve(table, 1, at.Cell, []Position{1})
 	c.waiting[j.ID], j.inputs = j, strings.Replace(j.inputs, "file-1", "file-3", 1)
-	if got := panicOf(func() { c.grant(1, &wire.Grant{Table: uint64(table.table), Job: 1}) }); got != intact.Complaint("a job's inputs") {
+	if got := panicOf(func() { c.grant(1, &wire.Grant{Table: uint64(table.state.TableID), Job: 1}) }); got != intact.Complaint("a job's inputs") {
 		t.Errorf("the grant ended with %v", got)
 	}
 }
@@ -85,28 +86,28 @@ func TestAProducerWithAFlippedBitIsNeverAnsweredFromOrSaved(t *testing.T) {
 	complaint := intact.Complaint("a table's producers")
 	for victim := 0; victim < producers; victim += 7 {
 		for bit := range 4*8 + 1 {
-			c, table := withOneTable()
+			c, tbl := withOneTable()
 			names := make([][]byte, producers)
 			for i := range names {
 				names[i] = []byte(name(i))
-				table.setProducer(unsafe.String(&names[i][0], 4), producer{sequence: 1})
+				tbl.state.SetProducer(unsafe.String(&names[i][0], 4), table.Producer{Sequence: 1})
 			}
 			if bit < 4*8 {
 				names[victim][bit/8] ^= 1 << (bit % 8)
 			} else {
-				p, _ := table.producers.Get(name(victim))
-				p.sequence ^= 2
-				table.producers.Set(name(victim), p)
+				p, _ := tbl.state.ProducerMap.Get(name(victim))
+				p.Sequence ^= 2
+				tbl.state.ProducerMap.Set(name(victim), p)
 			}
 			for i := range producers {
 				var got uint64
-				if cause := panicOf(func() { got = table.Sequence(name(i)) }); got != 1 && cause != complaint {
+				if cause := panicOf(func() { got = tbl.Sequence(name(i)) }); got != 1 && cause != complaint {
 					t.Fatalf("with bit %d of %s flipped, %s is at %d (%v)", bit, name(victim), name(i), got, cause)
 				}
 			}
 			for how, use := range map[string]func(){
-				"listed":   func() { _ = slices.Collect(table.Image().Sequences) },
-				"restored": func() { _ = slices.Collect(table.Image().Producers) },
+				"listed":   func() { _ = slices.Collect(tbl.Image().Sequences) },
+				"restored": func() { _ = slices.Collect(tbl.Image().Producers) },
 				"saved":    func() { _, _ = c.Freeze().WriteTo(io.Discard) },
 			} {
 				if cause := panicOf(use); cause != complaint {
@@ -127,7 +128,7 @@ func grantWithAChangedPath(safeDefaults bool) (sound, changed uint64, commits fu
 		result := rules.ResultOf(&tampv1.CommitRequest{Token: o.Lease.Token, Runs: []*tampv1.Run{{Files: []*tampv1.File{f}}}})
 		c.Apply(&wire.Entry{Commands: []*wire.Command{{Op: &wire.Command_Result{Result: result}}}})
 	}
-	grant := &wire.Grant{Table: uint64(c.Table("t").table), Positions: []uint64{1, 2}}
+	grant := &wire.Grant{Table: uint64(c.Table("t").state.TableID), Positions: []uint64{1, 2}}
 	o := c.Apply(&wire.Entry{Commands: []*wire.Command{{Op: &wire.Command_Grant{Grant: grant}}}})[0]
 	job := &tampv1.Job{Inputs: Unpack(o.PackedInputs, o.Root, TableID(o.TableId))}
 	output := &tampv1.File{Path: rules.Prefix(o.Root, TableID(o.TableId), o.Lease.Token) + "out", Bytes: 1, Rows: 2}

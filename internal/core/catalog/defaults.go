@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -18,7 +19,7 @@ func FirstSettings(genesis *tampv1.Genesis) *tampv1.Settings {
 	if genesis.GetLevel() < wire.Level5 || genesis.GetRestoredFrom() != "" || genesis.GetClonedFrom() != nil {
 		return genesis.GetSettings()
 	}
-	return overlay(genesis.GetSettings(), &tampv1.Settings{SafeDefaults: true})
+	return table.OverlayMessage(genesis.GetSettings(), &tampv1.Settings{SafeDefaults: true})
 }
 
 // startsSafe reports whether a table that is being created is marked. One that is restored or imported has readers already,

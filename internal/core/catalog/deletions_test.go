@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/table"
+	"github.com/quarrystone/tamp/internal/core/view/rewrite"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -31,11 +33,11 @@ func deleteKey(c *Catalog, request uint64, key string) *wire.Command {
 }
 
 func surveyOf(c *Catalog) *wire.DeletionProgress {
-	var s Survey
+	var s rewrite.Survey
 	for more := true; more; {
 		_, more = s.Step(c.Table("t").Image(), 1<<15)
 	}
-	return s.progress
+	return s.Counted
 }
 
 func TestASalvageNamesTheDeletionsThatCameAfterItsRows(t *testing.T) {
@@ -109,11 +111,11 @@ func TestDeletionsAreBoundedAndAForgottenOneIsNotRepeated(t *testing.T) {
 	t.Parallel()
 	c := newBackedUp().Catalog
 	first := deleteKey(c, 1, "z")
-	for request := range uint64(2 * maxOpenDeletions) {
-		if outcome := applyOne(c, deleteKey(c, request+1, "z")); (outcome.Refusal != nil) != (request == maxOpenDeletions) {
+	for request := range uint64(2 * table.MaxOpenDeletions) {
+		if outcome := applyOne(c, deleteKey(c, request+1, "z")); (outcome.Refusal != nil) != (request == table.MaxOpenDeletions) {
 			t.Fatalf("request %d: %v", request, outcome)
 		}
-		if request >= maxOpenDeletions {
+		if request >= table.MaxOpenDeletions {
 			applyOne(c, &wire.Command{Op: &wire.Command_DeletionProgress{DeletionProgress: surveyOf(c)}})
 		}
 		if again := applyOne(c, first); again.GetDeletion().GetNumber() > 1 || (again.Refusal != nil) != (request > maxEndedDeletions) {

@@ -1,11 +1,11 @@
 package catalog
 
 import (
-	"math/bits"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -53,44 +53,10 @@ func (d *digests) hash(m savedMessage) uint64 {
 	return xxhash.Sum64(d.buf)
 }
 
-// mix hashes a few numbers. It is far cheaper than hashing their bytes.
-func mix(words ...uint64) uint64 {
-	hash := uint64(len(words))
-	for _, word := range words {
-		hash = mixWord(hash, word)
-	}
-	return hash
-}
-
-func mixWord(hash, word uint64) uint64 {
-	const odd = 0x9e3779b97f4a7c15
-	high, low := bits.Mul64(hash^word^odd, odd)
-	return high ^ low
-}
-
-func flagBits(flags ...bool) (word uint64) {
-	for i, set := range flags {
-		if set {
-			word |= 1 << i
-		}
-	}
-	return word
-}
-
-func (t *tableState) flags() uint64 {
-	return flagBits(t.dropped, t.mergingPaused, t.deletingPaused, t.exported, t.importing)
-}
-
-func (t *tableState) digest() uint64 {
-	return mix(uint64(t.table), uint64(t.version), t.revision, uint64(t.lastPosition), t.flags(),
-		t.runs.Digest(), t.producerSum, t.garbage.Digest(), t.garbage.Collected(), t.garbage.Totals().Files, t.garbage.Totals().HeldFiles, t.unneeded.Totals().Files,
-		t.kept.files, uint64(len(t.runs.Marks)), uint64(t.jobs), uint64(t.retention.GetCutoff()))
-}
-
 func (c *Catalog) digestOf(t *Table) uint64 {
-	header := t.header()
+	header := t.state.Header()
 	header.Emptied = nil
-	return mix(t.digest(), c.digests.hash(header), t.summarySum, t.emptied.sum, t.kept.lingering.Digest(), t.kept.recent.Digest(), t.unneeded.Digest())
+	return table.Mix(t.state.Digest(), c.digests.hash(header), t.state.SummarySum, t.state.Emptied.Sum, t.state.Kept.Lingering.Digest(), t.state.Kept.Recent.Digest(), t.state.UnneededLog.Digest())
 }
 
 // digestOfRest covers all but the tables.
@@ -108,13 +74,13 @@ func (c *Catalog) digestOfRest() uint64 {
 		jobs += d.hash(j.save())
 	}
 	for _, p := range c.verdicts.pages.All {
-		pages += mix(p.number, uint64(p.closedMs))
+		pages += table.Mix(p.number, uint64(p.closedMs))
 	}
-	return mix(d.hash(c.header()), leases, jobs, pages, c.ledger.sum, c.digestOfParts())
+	return table.Mix(d.hash(c.header()), leases, jobs, pages, c.ledger.sum, c.digestOfParts())
 }
 
 func (l *lease) digest() uint64 {
-	return mix(l.counter, uint64(l.kind), uint64(l.table.table), l.owner)
+	return table.Mix(l.counter, uint64(l.kind), uint64(l.table.state.TableID), l.owner)
 }
 
 // visitChanged brings the tables' digests and their ranking up to date. Doing that at each change would cost every commit.
@@ -133,7 +99,7 @@ func (c *Catalog) visit(t *Table) {
 	c.rank(t)
 	c.digests.tables -= t.digested
 	t.digested, t.undigested = 0, false
-	if !c.forgotten(t.table) {
+	if !c.forgotten(t.state.TableID) {
 		t.digested = c.digestOf(t)
 	}
 	c.digests.tables += t.digested
@@ -144,7 +110,7 @@ func (c *Catalog) revisit() {
 	d, left := &c.digests, revisitedTables
 	c.tablesInOrder.Ascend(d.revisited+1, func(_ TableID, t *Table) bool {
 		digest := c.digestOf(t)
-		d.tables, t.digested, d.revisited = d.tables-t.digested+digest, digest, t.table
+		d.tables, t.digested, d.revisited = d.tables-t.digested+digest, digest, t.state.TableID
 		left--
 		return left > 0
 	})
@@ -157,7 +123,7 @@ func (c *Catalog) revisit() {
 func (c *Catalog) Digest() uint64 {
 	c.visitChanged()
 	d := &c.digests
-	return mix(d.tables, d.leases, c.verdicts.sum, uint64(c.blocks.unspent), c.digestOfRest())
+	return table.Mix(d.tables, d.leases, c.verdicts.sum, uint64(c.blocks.unspent), c.digestOfRest())
 }
 
 // FreshDigest is Digest for comparing replicas. It also looks again at some tables that have not changed.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/view/collect"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -47,7 +48,7 @@ func TestDamageToATableThatIsIdleShowsInAFreshDigest(t *testing.T) {
 	sound := reloaded(t, c)
 	for _, name := range []string{"t0", fmt.Sprint("t", 2*revisitedTables-1)} {
 		for _, differs := range []bool{true, false} {
-			c.Table(name).version ^= 1 << 10
+			c.Table(name).state.Version ^= 1 << 10
 			var same bool
 			for range 3 {
 				same = c.FreshDigest() == sound.FreshDigest()
@@ -72,7 +73,7 @@ func TestNothingIsDeletedWhileReplicasDiffer(t *testing.T) {
 	} {
 		c.Apply(&wire.Entry{Commands: []*wire.Command{{Op: &wire.Command_Divergence{Divergence: step.found}}}})
 		c = reloaded(t, c)
-		due, orphans := c.DueGarbage(1), c.Sweep([]TableID{rules.MaxShards}).Orphans([]string{"tamp/00000001/64/1-orphan"})
+		due, orphans := collect.OpenGarbage(c.DueGarbage(1)), collect.NewSweep(c.Sweep([]TableID{rules.MaxShards})).Orphans([]string{"tamp/00000001/64/1-orphan"})
 		if (len(due) > 0) != step.deleting || (len(orphans) > 0) != step.deleting {
 			t.Errorf("after %v, %d tables have garbage due, and the orphans are %v", step.found, len(due), orphans)
 		}

@@ -8,7 +8,11 @@
 // the others in its entry. No clock, map order or layout in memory may affect the result, so replicas stay equal.
 // No command reads a whole table.
 //
-// A Catalog belongs to one goroutine. An Image, a Sweep and the result of Freeze never change, and may be used on any.
+// A Catalog belongs to one goroutine. A table.Image and the result of Freeze never change, and may be used on any.
+//
+// One table's own state, and the rules that need nothing else, are in package table. A Table adds what joins it to
+// the rest: its jobs, its pins, and this replica's caches. What only reads is in the packages under core/view, which
+// this one may not import. So a change that Apply can reach needs a level, and a change in a view never does.
 //
 // # Why it is safe
 //
@@ -27,12 +31,12 @@
 //   - lease.go, blocks.go and verdicts.go are the life of a token.
 //   - commit.go, ingest.go, producers.go, replace.go and conservation.go judge results.
 //   - job.go, merge.go and trouble.go hold runs for workers.
-//   - Package runstore holds a table's runs. live.go works out what their records say, and marks.go drops them.
-//   - Package garbage holds the names of removed files. garbage.go, kept.go, due.go and sweep.go say what may be deleted.
+//   - Package runstore holds a table's runs. marks.go drops them.
+//   - Package garbage holds the names of removed files. garbage.go, kept.go, due.go and sweep.go give package collect its facts.
 //   - Package cluster has the rules of the settings and the credentials, and cluster.go applies them.
-//   - joining.go says how a table may join its windows, join.go does that, and joined.go has what follows for the rest.
-//   - downsampling.go says how a table is downsampled and what it then refuses, and folds.go finds and stamps the jobs.
-//   - image.go, listing.go and history.go serve readers.
+//   - joining.go says how a table may join its windows, and join.go does that.
+//   - downsampling.go says how a table is downsampled and what it then refuses, and folds.go stamps the jobs.
+//   - image.go and history.go give readers their images. tablereads.go has what other packages can read of a Table.
 //   - checkpoint.go and shed.go keep the bulk on disk, needs.go fetches it, and idle.go packs unused tables.
 //   - snapshot.go and load.go save and load the state. A part of it in parts.go does so by itself.
 package catalog

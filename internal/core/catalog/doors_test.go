@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -78,12 +79,12 @@ func TestEveryDoorJudgesEveryStateOfATableAndOfItsClone(t *testing.T) {
 		for door, enter := range doors {
 			for table, closed := range map[*Catalog]string{original: state.closed, cloned: state.closedInClone} {
 				c := reloaded(t, table)
-				before, entered := c.Table("t").lastPosition, false
+				before, entered := c.Table("t").state.LastPosition, false
 				enter(c)
 				for run := range reloaded(t, c).Table("t").RunsIn(Cell{Window: someDay + 3600 + state.home}) {
 					entered = run.Position > before
 				}
-				if entered == strings.Contains(closed, door) || entered != (c.Table("t").lastPosition > before) {
+				if entered == strings.Contains(closed, door) || entered != (c.Table("t").state.LastPosition > before) {
 					t.Errorf("%s table (a clone: %t): the run of the %s is in its cell: %t", name, table == cloned, door, entered)
 				}
 			}
@@ -96,16 +97,16 @@ func TestEveryFieldOfATableIsClassedAsTravellingOrNot(t *testing.T) {
 	t.Parallel()
 	const (
 		// Each of the three must carry these, or say in the manual why it does not.
-		travels = "spec runs retention unretainedWindowSeconds joining producers deletions"
+		travels = "Spec RunList Retention UnretainedWindowSeconds Joining ProducerMap Deletions"
 		// A clone carries these. The others refuse such a table, or start afresh.
-		cloned  = "mergingPaused importing importName deletedRows"
-		derived = "cached size pairs lowestWindow producerSum summarySum unfolded"
+		cloned  = "MergingPaused Importing ImportName DeletedRows"
+		derived = "CachedSpec Size Pairs LowestWindow ProducerSum SummarySum DownsamplingLeft"
 		// These are about one table's own history and files.
-		stays = "root table version revision lastPosition optionsRevision incarnation dropped deletingPaused exported ingestedBytes mergedBytes writesSum jobs quarantined " +
-			"builds garbage condemned importedRuns importBegan importedUnder borrowed borrowingKnown changedElsewhere wasHandedOver unneeded kept marked emptied forced recentAlters forgetMs guardedVersion"
+		stays = "Root TableID Version Revision LastPosition OptionsRevision Incarnation Dropped DeletingPaused Exported IngestedBytes MergedBytes WritesSum JobCount QuarantinedCount " +
+			"Builds Garbage Condemned ImportedRuns ImportBegan ImportedUnder Borrowed BorrowingKnown ChangedElsewhere WasHandedOver UnneededLog Kept Marked Emptied ForcedMerges RecentAlters ForgetMs GuardedVersion"
 	)
 	classed := strings.Fields(travels + " " + cloned + " " + derived + " " + stays)
-	for _, field := range reflect.VisibleFields(reflect.TypeFor[tableState]()) {
+	for _, field := range reflect.VisibleFields(reflect.TypeFor[table.State]()) {
 		if !field.Anonymous && !slices.Contains(classed, field.Name) {
 			t.Errorf("decide whether copies of a table carry its %s, and list it here", field.Name)
 		}

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
-	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -88,23 +88,23 @@ func (c *Catalog) createUnlessDropped(req *tampv1.CreateTableRequest) *wire.Outc
 // Pins stay open.
 func (c *Catalog) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
 	t := c.table(TableID(req.GetId()))
-	if t == nil || t.spec.GetName() != req.GetTable() {
+	if t == nil || t.state.Spec.GetName() != req.GetTable() {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table %q with id %d", req.GetTable(), req.GetId())
 	}
 	outcome := &wire.Outcome{Table: t.Info()}
-	if t.dropped {
+	if t.state.Dropped {
 		return outcome
 	}
-	if restorer := req.GetIfRestoring(); restorer != "" && restorer != t.spec.GetRestoring() {
+	if restorer := req.GetIfRestoring(); restorer != "" && restorer != t.state.Spec.GetRestoring() {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the restore of table %q has ended, so it was not dropped", req.GetTable())
 	}
 	if req.GetIfEmpty() {
-		if refusal := t.judgeEmpty("is no longer empty, so it was not dropped"); refusal != nil {
+		if refusal := t.state.JudgeEmpty("is no longer empty, so it was not dropped"); refusal != nil {
 			return refusal
 		}
 	}
 	// Nothing could resume deleting once the name is gone, and the pause may be all that keeps the files of an export.
-	if t.deletingPaused {
+	if t.state.DeletingPaused {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "deleting is paused in table %q, and a drop would delete its files. "+
 			`If nothing else needs them, such as a cluster that imported them, first run "tamp resume --deleting" on it`, req.GetTable())
 	}
@@ -115,22 +115,22 @@ func (c *Catalog) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
 	c.dropCells(t, &tampv1.Cells{})
 	c.raiseVersion(t)
 	t.history.wake()
-	t.dropped = true
+	t.state.Dropped = true
 	c.endDeletionsOfDropped(t)
 	c.epoch++
-	t.producers, t.producerSum, t.summarySum = newProducers(), 0, 0
+	t.state.ProducerMap, t.state.ProducerSum, t.state.SummarySum = table.NewProducers(), 0, 0
 	delete(c.byName, req.GetTable())
-	c.droppedIDs.add(req.GetTable(), t.table)
-	t.forced, t.recentAlters, t.emptied = nil, nil, emptiedCells{}
-	t.spec = clone(t.spec)
-	t.spec.FormatOptions, t.spec.Schema = "", ""
+	c.droppedIDs.add(req.GetTable(), t.state.TableID)
+	t.state.ForcedMerges, t.state.RecentAlters, t.state.Emptied = nil, nil, table.EmptiedCells{}
+	t.state.Spec = table.CloneMessage(t.state.Spec)
+	t.state.Spec.FormatOptions, t.state.Spec.Schema = "", ""
 	c.setRetention(t, nil)
 	c.setJoining(t, nil)
-	t.spec.Downsampling = nil
+	t.state.Spec.Downsampling = nil
 	c.indexDownsampling(t)
-	c.formats[t.spec.GetFormat()]--
-	if c.formats[t.spec.GetFormat()] == 0 {
-		delete(c.formats, t.spec.GetFormat())
+	c.formats[t.state.Spec.GetFormat()]--
+	if c.formats[t.state.Spec.GetFormat()] == 0 {
+		delete(c.formats, t.state.Spec.GetFormat())
 	}
 	c.tableChanged(t)
 	c.noteIfSpent(t)
@@ -139,36 +139,36 @@ func (c *Catalog) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
 
 // noteIfSpent follows every change that may take the last thing from a dropped table. Nothing can give it more.
 func (c *Catalog) noteIfSpent(t *Table) {
-	left := t.garbage.Totals().Files + t.unneeded.Totals().Files + t.kept.files + uint64(len(t.runs.Marks)+t.pins.Len())
-	if t.dropped && left == 0 && t.forgetMs == 0 {
+	left := t.state.Garbage.Totals().Files + t.state.UnneededLog.Totals().Files + t.state.Kept.Files + uint64(len(t.state.RunList.Marks)+t.pins.Len())
+	if t.state.Dropped && left == 0 && t.state.ForgetMs == 0 {
 		c.touch(t)
-		t.forgetMs = c.timeMs + int64(c.Settings().GetVerdictMemoryMs())
-		c.spent.Set(timed{t.forgetMs, uint64(t.table)})
+		t.state.ForgetMs = c.timeMs + int64(c.Settings().GetVerdictMemoryMs())
+		c.spent.Set(table.TimedID{TimeMs: t.state.ForgetMs, ID: uint64(t.state.TableID)})
 	}
 }
 
 func (c *Catalog) forgetSpentTables() {
 	for range forgetStepTables {
 		next, ok := c.spent.Min()
-		if !ok || next.timeMs > c.timeMs {
+		if !ok || next.TimeMs > c.timeMs {
 			return
 		}
 		c.spent.Delete(next)
-		t := c.table(TableID(next.id))
+		t := c.table(TableID(next.ID))
 		c.touch(t)
 		c.noteForgottenCopy(t)
 		c.removeTable(t)
-		c.forgottenTable = max(c.forgottenTable, t.table)
-		c.droppedIDs.forget(t.spec.GetName(), t.table)
+		c.forgottenTable = max(c.forgottenTable, t.state.TableID)
+		c.droppedIDs.forget(t.state.Spec.GetName(), t.state.TableID)
 	}
 }
 
 func (c *Catalog) removeTable(t *Table) {
-	c.tables.Delete(t.table)
-	c.tablesInOrder.Delete(t.table)
-	c.images.Delete(t.table)
-	c.hadDeletions.Delete(t.table)
-	c.shelves.set(t.table, "", false)
+	c.tables.Delete(t.state.TableID)
+	c.tablesInOrder.Delete(t.state.TableID)
+	c.images.Delete(t.state.TableID)
+	c.hadDeletions.Delete(t.state.TableID)
+	c.shelves.set(t.state.TableID, "", false)
 }
 
 // forgotten reports whether an id is that of a table which this shard dropped and no longer has a record of.
@@ -177,7 +177,7 @@ func (c *Catalog) forgotten(id TableID) bool {
 }
 
 // imageOf returns an image of any table that the shard ever had, or nil.
-func (c *Catalog) imageOf(id TableID) *Image {
+func (c *Catalog) imageOf(id TableID) *table.Image {
 	if t := c.table(id); t != nil {
 		return t.Image()
 	}
@@ -187,6 +187,6 @@ func (c *Catalog) imageOf(id TableID) *Image {
 	return nil
 }
 
-func (c *Catalog) emptyImage(id TableID) *Image {
-	return &Image{tableState{folder: folder{c.Settings().GetRoot(), id}, dropped: true, runs: runstore.NewList(nil)}}
+func (c *Catalog) emptyImage(id TableID) *table.Image {
+	return table.ForgottenImage(c.Settings().GetRoot(), id)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -27,7 +28,7 @@ func (c *Catalog) spareUploads() { c.chain = c.chain.Spare(c.lastCounter + 1) }
 // noteIncarnations adds to those whose folders may have such uploads.
 func (c *Catalog) noteIncarnations(more ...uint32) {
 	if had := earlier.get(c).GetIncarnations(); len(without(more, had)) > 0 {
-		next := clone(earlier.get(c))
+		next := table.CloneMessage(earlier.get(c))
 		next.Incarnations = union(had, more)
 		earlier.set(c, next)
 	}
@@ -42,14 +43,14 @@ func (c *Catalog) leaveIncarnation() {
 
 // countUploadsAgain follows a move. The new store may have earlier epochs' files that the old one had deleted, and no sweep takes those.
 func (c *Catalog) countUploadsAgain() {
-	if next := clone(earlier.get(c)); c.Level() >= wire.Level4 && len(next.Incarnations) > 0 {
+	if next := table.CloneMessage(earlier.get(c)); c.Level() >= wire.Level4 && len(next.Incarnations) > 0 {
 		next.Asked, next.Moved = next.Asked+1, true
 		earlier.set(c, next)
 	}
 }
 
 func (c *Catalog) earlierStep(step *wire.EarlierStep) *wire.Outcome {
-	next := clone(earlier.get(c))
+	next := table.CloneMessage(earlier.get(c))
 	switch {
 	case step.Kind == wire.EarlierStep_KIND_ASK || step.FirstCounter != c.firstCounter():
 	case !c.chain.MayDelete():
@@ -95,7 +96,7 @@ func (c *Catalog) DueEarlierPass() *EarlierPass {
 		if !c.hasUncountedUploads() {
 			return nil
 		}
-		if open := c.openTokens(); slices.ContainsFunc(slices.Concat(open.leases, open.unspent), func(counter uint64) bool { return counter < c.firstCounter() }) {
+		if open := c.openTokens(); slices.ContainsFunc(slices.Concat(open.Leases, open.Unspent), func(counter uint64) bool { return counter < c.firstCounter() }) {
 			return nil
 		}
 	}
@@ -109,7 +110,7 @@ func (c *Catalog) DueEarlierPass() *EarlierPass {
 // hasUncountedUploads reports whether the sweeps may spare uploads that no pass has counted yet.
 func (c *Catalog) hasUncountedUploads() bool {
 	e, epoch := earlier.get(c), c.chain.GetEpoch()
-	spares := epoch.GetNumber() > 0 || epoch.GetSparedBelow() > 0 || c.doubtedTokens().any() || e.GetUploads().GetObjects() > 0
+	spares := epoch.GetNumber() > 0 || epoch.GetSparedBelow() > 0 || c.doubtedTokens().Any() || e.GetUploads().GetObjects() > 0
 	return spares && e.GetCountedIn() != c.firstCounter()
 }
 
@@ -119,14 +120,14 @@ func (c *Catalog) earlierCondemned() bool {
 
 // SweepEarlier is Sweep for the uploads that were not made in this epoch, in tables that only another history had too.
 // One that is for deleting finds none unless they are condemned, and their tokens are known. One that is for counting takes no heed of pauses.
-func (c *Catalog) SweepEarlier(tables []TableID, deleting bool) *Sweep {
+func (c *Catalog) SweepEarlier(tables []TableID, deleting bool) *table.SweepFacts {
 	s := c.Sweep(nil)
-	if s.earlier = true; deleting {
-		s.only = c.KnownTokens()
+	if s.Earlier = true; deleting {
+		s.Only = c.KnownTokens()
 	}
 	for _, id := range tables {
 		if rules.ShardOfTableID(id) == c.shard && (!deleting || c.earlierCondemned() && !c.DeletingWaits(id)) {
-			s.images[id], s.claims[id] = cmp.Or(c.imageOf(id), c.emptyImage(id)), c.oldClaimOn(id)
+			s.Images[id], s.Claims[id] = cmp.Or(c.imageOf(id), c.emptyImage(id)), c.oldClaimOn(id)
 		}
 	}
 	return s

@@ -3,12 +3,13 @@ package catalog
 import (
 	"testing"
 
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 func raiseToLevel4(c *Catalog) {
-	applyOne(c, &wire.Command{Op: &wire.Command_CopyCluster{CopyCluster: overlay(c.Cluster(), &wire.ClusterRecord{Level: wire.Level4})}})
+	applyOne(c, &wire.Command{Op: &wire.Command_CopyCluster{CopyCluster: table.OverlayMessage(c.Cluster(), &wire.ClusterRecord{Level: wire.Level4})}})
 }
 
 func TestARestoreHearsOfADeletionMadeInACopyAtLevel3(t *testing.T) {

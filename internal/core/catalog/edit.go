@@ -1,6 +1,9 @@
 package catalog
 
-import "github.com/quarrystone/tamp/internal/core/runstore"
+import (
+	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/core/table"
+)
 
 // An edit is a change to one run of a merge.
 type edit struct {
@@ -28,28 +31,28 @@ func (c *Catalog) saveEdits(t *Table, s Span, edits []edit) {
 	var (
 		written Version
 		last    *edit
-		sums    = make([]fileSum, len(edits))
+		sums    = make([]table.FileSum, len(edits))
 		files   = make([]runstore.PackedFiles, len(edits))
 		records = make([]string, len(edits))
 	)
 	for i := range edits {
 		e := &edits[i]
 		written = max(written, e.facts.Written)
-		if files[i] = e.Apply(e.run, sums[i].add); sums[i].files > 0 {
+		if files[i] = e.Apply(e.run, sums[i].Add); sums[i].Files > 0 {
 			last = e
 		} else if last != nil {
 			last.facts.TakePlace(e.facts)
 		}
 	}
 	for i := range edits {
-		if e := &edits[i]; sums[i].files > 0 {
-			t.summarize(&e.facts, &sums[i])
-			records[i] = files[i].Record(e.Place, sums[i].bytes, &e.facts)
+		if e := &edits[i]; sums[i].Files > 0 {
+			t.state.SumFiles(&e.facts, &sums[i])
+			records[i] = files[i].Record(e.Place, sums[i].Bytes, &e.facts)
 		}
 	}
 	around := c.accountFor(t, s, records...)
 	for i := range edits {
-		t.runs.Put(edits[i].Place, records[i])
+		t.state.RunList.Put(edits[i].Place, records[i])
 	}
 	c.noteIfMergedAway(t, s.Cell, written, around)
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -18,7 +19,6 @@ import (
 // The edition's number is that time. It names the folder of its manifests, which the collector deletes once the clock has passed it.
 
 const (
-	defaultKeepMs = 3_600_000
 	// An entry's time may be behind by the clock's lead, and each jump of a leader's monotonic clock may add as much.
 	editionSlackMs = 5 * MaxClockLeadMs
 	// A shard has at most this many holds. A table that is read all the time has about 14.
@@ -62,14 +62,14 @@ func (c *Catalog) beginEdition(req *tampv1.BeginEditionRequest) *wire.Outcome {
 	if t == nil {
 		return noTable(req.GetTable())
 	}
-	if reason := Unpublished(t.spec); reason != "" {
+	if reason := Unpublished(t.state.Spec); reason != "" {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%s", reason)
 	}
-	keepMs := t.spec.GetIceberg().GetKeepMs()
+	keepMs := t.state.Spec.GetIceberg().GetKeepMs()
 	useMs := keepMs / 2
-	hold := &wire.EditionHold{Table: uint64(t.table), SinceMs: c.timeMs, UntilMs: c.EditionClock() + editionSlackMs + int64(useMs+keepMs)}
+	hold := &wire.EditionHold{Table: uint64(t.state.TableID), SinceMs: c.timeMs, UntilMs: c.EditionClock() + editionSlackMs + int64(useMs+keepMs)}
 	holds := c.holdsWorthKeeping()
-	end := firstHoldOf(holds, t.table+1)
+	end := firstHoldOf(holds, t.state.TableID+1)
 	start := end
 	if end > 0 && holds[end-1].Table == hold.Table {
 		last := holds[end-1]
@@ -84,7 +84,7 @@ func (c *Catalog) beginEdition(req *tampv1.BeginEditionRequest) *wire.Outcome {
 	editions.set(c, &wire.Editions{
 		Holds: slices.Replace(holds, start, end, hold), SkippedMs: editions.get(c).GetSkippedMs(), LastUntilMs: max(c.LastEdition(), hold.UntilMs),
 	})
-	name := rules.EditionName{Incarnation: c.Incarnation(), Number: uint64(hold.UntilMs), Table: t.table}
+	name := rules.EditionName{Incarnation: c.Incarnation(), Number: uint64(hold.UntilMs), Table: t.state.TableID}
 	return &wire.Outcome{Edition: &tampv1.Edition{
 		TableId: hold.Table, Incarnation: name.Incarnation, Number: name.Number, Folder: name.Folder(c.Settings().GetRoot()), UseMs: useMs, KeepMs: keepMs,
 	}}
@@ -122,21 +122,21 @@ func (c *Catalog) editionsOf(table TableID) (sinceMs int64, ended *wire.EditionH
 
 // waitingSince returns the time of removal that a table's oldest garbage counts as having. What editions keep is not due,
 // and falls due when they end, so that the collector does not seem to be hours behind.
-func (c *Catalog) waitingSince(head timed) int64 {
-	sinceMs, ended := c.editionsOf(TableID(head.id))
+func (c *Catalog) waitingSince(head table.TimedID) int64 {
+	sinceMs, ended := c.editionsOf(TableID(head.ID))
 	switch {
-	case head.timeMs >= sinceMs:
+	case head.TimeMs >= sinceMs:
 		return math.MaxInt64
-	case ended != nil && head.timeMs >= ended.SinceMs:
-		return max(head.timeMs, c.dueBeforeMs()-(c.EditionClock()-ended.UntilMs))
+	case ended != nil && head.TimeMs >= ended.SinceMs:
+		return max(head.TimeMs, c.dueBeforeMs()-(c.EditionClock()-ended.UntilMs))
 	}
-	return head.timeMs
+	return head.TimeMs
 }
 
 // inheritEditions precedes the jump to the local shard's time, in a state that is being adopted.
 func (c *Catalog) inheritEditions(local *Catalog) {
 	if editions.get(c) != nil || editions.get(local) != nil {
-		next := clone(editions.get(c))
+		next := table.CloneMessage(editions.get(c))
 		next.SkippedMs += max(0, local.timeMs-c.timeMs)
 		next.LastUntilMs = max(next.LastUntilMs, local.LastEdition())
 		editions.set(c, next)

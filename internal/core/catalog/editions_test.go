@@ -3,6 +3,7 @@ package catalog
 import (
 	"testing"
 
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -13,7 +14,7 @@ func TestATakeoversJumpInTimeEndsNoEdition(t *testing.T) {
 	parse(t, `create_table {spec {name: "t" format: "f" iceberg {}}}`, entry.Commands[0])
 	parse(t, `begin_edition {table: "t"}`, entry.Commands[1])
 	edition := adopted.Apply(entry)[1].GetEdition()
-	local.Apply(&wire.Entry{TimeMs: 100 * defaultKeepMs})
+	local.Apply(&wire.Entry{TimeMs: 100 * table.DefaultKeepMs})
 	adopted.inherit(local)
 	if sinceMs, _ := adopted.editionsOf(TableID(edition.GetTableId())); sinceMs != 10 || adopted.EditionClock() != 10 || !adopted.HasDeadline() {
 		t.Errorf("%v keeps garbage from %d, by a clock at %d", edition, sinceMs, adopted.EditionClock())

@@ -4,10 +4,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -21,38 +20,22 @@ const (
 	emptiedMemoryMs = 24 * 3600 * 1000
 )
 
-type emptiedCells struct {
-	latest    []*wire.EmptiedCell // Oldest first. Images share it, so it is only appended to or cut at the front.
-	forgotten Version
-	level1    Version // The table's last version at that level, which notes no emptied cell.
-	sum       uint64  // See digest.go.
-}
-
-func (e *emptiedCells) add(cell *wire.EmptiedCell) {
-	e.latest = append(e.latest, cell)
-	e.sum += digestOfEmptied(cell)
-}
-
-func digestOfEmptied(cell *wire.EmptiedCell) uint64 {
-	return mix(xxhash.Sum64String(cell.Partition), uint64(cell.Window), cell.Written, flagBits(cell.Merged), cell.Version, uint64(cell.AgeMs))
-}
-
 // noteEmptied follows the raising of the table's version.
 func (c *Catalog) noteEmptied(t *Table, cell Cell, written Version, merged bool) {
 	c.forgetEmptied(t, maxEmptiedCells-1)
-	t.emptied.add(&wire.EmptiedCell{
-		Partition: strings.Clone(cell.Partition), Window: cell.Window, Written: uint64(written), Merged: merged, Version: uint64(t.version), AgeMs: c.ageMs,
+	t.state.Emptied.Add(&wire.EmptiedCell{
+		Partition: strings.Clone(cell.Partition), Window: cell.Window, Written: uint64(written), Merged: merged, Version: uint64(t.state.Version), AgeMs: c.ageMs,
 	})
 }
 
 func (c *Catalog) forgetEmptied(t *Table, keep int) {
-	e := &t.emptied
-	for len(e.latest) > keep || len(e.latest) > 0 && e.latest[0].AgeMs < c.ageMs-emptiedMemoryMs {
-		e.sum -= digestOfEmptied(e.latest[0])
-		e.forgotten, e.latest = max(e.forgotten, Version(e.latest[0].Written)), e.latest[1:]
+	e := &t.state.Emptied
+	for len(e.Latest) > keep || len(e.Latest) > 0 && e.Latest[0].AgeMs < c.ageMs-emptiedMemoryMs {
+		e.Sum -= table.DigestOfEmptied(e.Latest[0])
+		e.Forgotten, e.Latest = max(e.Forgotten, Version(e.Latest[0].Written)), e.Latest[1:]
 	}
-	if len(e.latest) == 0 {
-		e.latest = nil
+	if len(e.Latest) == 0 {
+		e.Latest = nil
 	}
 }
 
@@ -65,7 +48,7 @@ func (c *Catalog) noteIfMergedAway(t *Table, cell Cell, written Version, around 
 
 // noteDropped follows the tidying of some packed runs. It passes over the cells that have, or are about to get, newer runs.
 func (c *Catalog) noteDropped(t *Table, packed string) {
-	if t.dropped {
+	if t.state.Dropped {
 		return
 	}
 	c.forgetEmptied(t, maxEmptiedCells)
@@ -74,7 +57,7 @@ func (c *Catalog) noteDropped(t *Table, packed string) {
 		switch facts := run.Facts(); {
 		case c.refilled[run.Cell]:
 		case facts.ArrivedMs < c.ageMs-emptiedMemoryMs:
-			t.emptied.forgotten = max(t.emptied.forgotten, facts.Written) // So retention fills no memory.
+			t.state.Emptied.Forgotten = max(t.state.Emptied.Forgotten, facts.Written) // So retention fills no memory.
 		default:
 			recent = noteVersion(recent, run.Cell, facts.Written)
 		}
@@ -90,7 +73,7 @@ func (c *Catalog) noteDropped(t *Table, packed string) {
 // It is given those whose dropped runs are not yet tidied.
 func (t *Table) emptiedSince(cells *tampv1.Cells, since Version, untidied []cellVersion) []cellVersion {
 	found := untidied
-	for _, e := range slices.Backward(t.emptied.latest) {
+	for _, e := range slices.Backward(t.state.Emptied.Latest) {
 		if Version(e.Version) <= since {
 			break
 		}
@@ -119,7 +102,7 @@ func (t *Table) withEmptied(r *tampv1.Replacement, scan *cellScan) (now []cellVe
 		since = max(since, Version(read.GetWritten()))
 	}
 	live := scan.versions
-	now, unsure = live, since < t.emptied.forgotten || r.Version == nil && since < t.emptied.level1
+	now, unsure = live, since < t.state.Emptied.Forgotten || r.Version == nil && since < t.state.Emptied.Level1
 	for _, v := range t.emptiedSince(r.GetCells(), since, scan.untidied) {
 		_, hasRuns := slices.BinarySearchFunc(live, v.Cell, cellVersion.Compare)
 		_, wasRead := slices.BinarySearchFunc(r.GetRead(), v.Cell, func(read *tampv1.CellVersion, cell Cell) int { return rules.CellRead(read).Compare(cell) })

@@ -1,12 +1,7 @@
 package catalog
 
 import (
-	"encoding/binary"
-
-	"google.golang.org/protobuf/encoding/protowire"
-
-	"github.com/quarrystone/tamp/internal/core/predicate"
-	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/core/table"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -21,104 +16,14 @@ func Unpack(packed, root string, table TableID) []*tampv1.Run {
 
 // An InputEncoder marshals the inputs of jobs. The zero value is ready.
 type InputEncoder struct {
-	runs runEncoder
+	runs table.RunEncoder
 	job  []byte
 }
 
 // Encode returns packed runs as a marshalled tampv1.Job that has only inputs. The bytes are reused.
-func (e *InputEncoder) Encode(packed, root string, table TableID) []byte {
+func (e *InputEncoder) Encode(packed, root string, tableID TableID) []byte {
 	r := &e.runs
-	r.folder = folder{root, table}
-	e.job = r.appendRuns(e.job[:0], 3, packed)
+	r.Folder = table.Folder{Root: root, TableID: tableID}
+	e.job = r.AppendRuns(e.job[:0], 3, packed)
 	return e.job
-}
-
-// A runEncoder goes from packed runs straight to the API's bytes, since making messages on the way
-// costs several times as much. The field numbers are those of tampv1.Run and tampv1.File.
-type runEncoder struct {
-	folder
-	builds  []string
-	listing bool                             // A job's inputs have no "written".
-	keep    func(minKey, maxKey string) bool // Nil keeps all.
-	// In a listing of a table that has joined windows. A run whose cell ends before minWindow is left out.
-	joining   *tampv1.Joining
-	minWindow int64
-	pruner    *predicate.Pruner // May be nil.
-
-	run, file, path []byte
-}
-
-// appendRuns appends, as a repeated field, the packed runs that have any file.
-func (e *runEncoder) appendRuns(b []byte, field byte, packed string) []byte {
-	for run := range runstore.Each(packed) {
-		if e.encode(run) {
-			b = runstore.AppendString(append(b, tag(field, protowire.BytesType)), e.run)
-		}
-	}
-	return b
-}
-
-// encode fills e.run, and reports whether it has any file.
-func (e *runEncoder) encode(run *Run) bool {
-	_, files := run.Open()
-	b := appendNumberField(appendTextField(e.run[:0], 1, run.Partition), 2, uint64(run.Window))
-	empty := len(b)
-	for f := range run.EachFile() {
-		if (e.keep == nil || e.keep(f.MinKey, f.MaxKey)) && (e.pruner == nil || !e.isPruned(run, f)) {
-			e.file = e.appendFile(e.file[:0], f)
-			if f.Build != files.Usual.Build && e.builds != nil {
-				e.file = runstore.AppendString(append(e.file, tag(11, protowire.BytesType)), buildName(f.Build, e.builds))
-			}
-			b = runstore.AppendString(append(b, tag(3, protowire.BytesType)), e.file)
-		}
-	}
-	e.run = appendTextField(appendNumberField(b, 4, uint64(run.Position)), 5, buildName(files.Usual.Build, e.builds))
-	if e.listing {
-		e.run = appendNumberField(e.run, 6, uint64(run.Facts().Written))
-	}
-	if e.joining != nil {
-		_, seconds := e.joining.HomeOf(run.Partition, run.Window)
-		if e.run = appendNumberField(e.run, 7, uint64(seconds)); run.Window+max(0, seconds-1) < e.minWindow {
-			return false
-		}
-	}
-	return len(b) > empty
-}
-
-func (e *runEncoder) appendFile(b []byte, f *File) []byte {
-	e.path = e.names().AppendPath(e.path[:0], f.Origin, f.Name)
-	b = runstore.AppendString(append(b, tag(1, protowire.BytesType)), e.path)
-	b = appendNumberField(appendNumberField(b, 2, f.Bytes), 3, f.Rows)
-	b = appendTextField(appendTextField(b, 4, f.MinKey), 5, f.MaxKey)
-	if f.Has(runstore.HasDigest) {
-		b = binary.LittleEndian.AppendUint64(append(b, tag(6, protowire.Fixed64Type)), f.Digest)
-	}
-	b = appendTextField(b, 7, f.Blob)
-	if f.Has(runstore.HasChecksum) {
-		b = binary.LittleEndian.AppendUint32(append(b, tag(8, protowire.Fixed32Type)), f.Checksum)
-	}
-	if f.Has(runstore.HasColumnDigest) {
-		b = binary.LittleEndian.AppendUint64(append(b, tag(9, protowire.Fixed64Type)), f.ColumnDigest)
-	}
-	if f.Has(runstore.HasTombstones) {
-		b = binary.AppendUvarint(append(b, tag(10, protowire.VarintType)), f.Tombstones)
-	}
-	return appendTextField(b, 12, f.Bounds)
-}
-
-// tag is one byte for fields up to 15.
-func tag(field byte, kind protowire.Type) byte { return field<<3 | byte(kind) }
-
-func appendNumberField(b []byte, field byte, v uint64) []byte {
-	if v == 0 {
-		return b
-	}
-	return binary.AppendUvarint(append(b, tag(field, protowire.VarintType)), v)
-}
-
-func appendTextField(b []byte, field byte, s string) []byte {
-	if s == "" {
-		return b
-	}
-	return runstore.AppendString(append(b, tag(field, protowire.BytesType)), s)
 }

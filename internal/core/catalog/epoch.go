@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -39,7 +40,7 @@ func (c *Catalog) LastCounter() uint64 { return c.lastCounter }
 
 func (c *Catalog) recordLives(req *wire.RecordLives) *wire.Outcome {
 	// Their names are random, so they serve as the source of chance.
-	cold, first, random := c.isColdStart(req.GetLives()), c.starts == nil, mix(req.GetLives()...)
+	cold, first, random := c.isColdStart(req.GetLives()), c.starts == nil, table.Mix(req.GetLives()...)
 	c.starts = &wire.Starts{Incarnation: c.Incarnation(), Lives: slices.Clone(req.GetLives())}
 	if cold {
 		c.beginEpoch(random)
@@ -119,16 +120,11 @@ func (c *Catalog) hasUnsettledIngests() bool {
 	return u.count > u.settled && c.HasStore()
 }
 
-// issuedTokens says which counters the shard has given out in this epoch.
-type issuedTokens struct{ first, last uint64 }
-
-func (c *Catalog) issuedTokens() issuedTokens {
-	return issuedTokens{max(1, c.chain.GetEpoch().GetFirstCounter()), c.lastCounter}
+func (c *Catalog) issuedTokens() table.IssuedTokens {
+	return table.IssuedTokens{First: max(1, c.chain.GetEpoch().GetFirstCounter()), Last: c.lastCounter}
 }
 
 // sweptTokens is those of them whose uploads have not been spared.
-func (c *Catalog) sweptTokens() issuedTokens {
-	return issuedTokens{max(1, c.chain.FirstSwept()), c.lastCounter}
+func (c *Catalog) sweptTokens() table.IssuedTokens {
+	return table.IssuedTokens{First: max(1, c.chain.FirstSwept()), Last: c.lastCounter}
 }
-
-func (t issuedTokens) has(counter uint64) bool { return t.first <= counter && counter <= t.last }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/view/collect"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -43,7 +44,9 @@ func TestACopyNeitherReusesNorSweepsItsOriginalsTokens(t *testing.T) {
 	if slices.Contains(paths[2:], own) {
 		t.Errorf("both write %s", own)
 	}
-	orphans := func(c *Catalog) []string { return c.Sweep([]TableID{c.Table("t").ID()}).Orphans(paths) }
+	orphans := func(c *Catalog) []string {
+		return collect.NewSweep(c.Sweep([]TableID{c.Table("t").ID()})).Orphans(paths)
+	}
 	if got := orphans(reloaded(t, copied)); !slices.Equal(got, []string{own}) {
 		t.Errorf("the copy sweeps %v", got)
 	}
@@ -69,7 +72,7 @@ func TestTwoStartsOfADiskThatWasCopiedJustAfterInitShareNoName(t *testing.T) {
 		paths = append(paths, abandonIngest(c))
 	}
 	for i, c := range twins {
-		if got := c.Sweep([]TableID{c.Table("t").ID()}).Orphans(paths); paths[0] == paths[1] || !slices.Equal(got, paths[i:i+1]) {
+		if got := collect.NewSweep(c.Sweep([]TableID{c.Table("t").ID()})).Orphans(paths); paths[0] == paths[1] || !slices.Equal(got, paths[i:i+1]) {
 			t.Errorf("of %v, twin %d sweeps %v", paths, i, got)
 		}
 	}

@@ -3,6 +3,7 @@ package catalog
 import (
 	"slices"
 
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -31,8 +32,8 @@ var holdersOfRows = []func(c *Catalog, t *Table, d *wire.SavedDeletion, nowMs in
 
 // Deletions describes a table's, at a time in Unix ms. With 0, the times of their erasure count from now.
 func (c *Catalog) Deletions(t *Table, nowMs int64) (all []*tampv1.Deletion) {
-	for _, d := range t.allDeletions() {
-		shown := t.show(d)
+	for _, d := range t.state.AllDeletions() {
+		shown := t.state.ShowDeletion(d)
 		if shown.State == tampv1.DeletionState_DELETION_STATE_DONE {
 			if h := c.holderOf(t, d, nowMs); h.holds() {
 				shown.KeptBy, shown.ErasedUnixMs = h.what, h.untilMs
@@ -61,7 +62,7 @@ func (c *Catalog) holderOf(t *Table, d *wire.SavedDeletion, nowMs int64) holder 
 
 // remainsOfNamesakes describes the dropped tables that had a table's name before it. A backup gives the rows of whichever had it then.
 func (c *Catalog) remainsOfNamesakes(t *Table, nowMs int64) (all []*tampv1.TableCopy) {
-	for _, id := range c.droppedIDs[t.spec.GetName()] {
+	for _, id := range c.droppedIDs[t.state.Spec.GetName()] {
 		if follows(c.lineOf(t), id) {
 			all = append(all, c.Remains(id, nowMs))
 		}
@@ -71,7 +72,7 @@ func (c *Catalog) remainsOfNamesakes(t *Table, nowMs int64) (all []*tampv1.Table
 
 // hadOrderedCategories also looks at the table as it is, since below level 4 a deletion notes nothing of its types.
 func hadOrderedCategories(t *Table, d *wire.SavedDeletion) bool {
-	return d.Ordered || hasOrderedCategories(t.spec)
+	return d.Ordered || table.HasOrderedCategories(t.state.Spec)
 }
 
 func (c *Catalog) heldByCategories(t *Table, d *wire.SavedDeletion, nowMs int64) holder {
@@ -134,7 +135,7 @@ func (c *Catalog) heldInStore(_ *Table, d *wire.SavedDeletion, _ int64) holder {
 // keeperUntil is keeperOf with a time in Unix ms, or 0.
 func (c *Catalog) keeperUntil(t *Table, d *wire.SavedDeletion, nowMs int64) (keeper string, untilMs int64) {
 	keeper, forMs := c.keeperOf(t, d, nowMs)
-	isListed := func(list *wire.LostIngests) bool { return list.Spec.GetName() == t.spec.GetName() }
+	isListed := func(list *wire.LostIngests) bool { return list.Spec.GetName() == t.state.Spec.GetName() }
 	uploads := earlier.get(c)
 	switch {
 	case slices.ContainsFunc(salvage.get(c).GetLists(), isListed):
@@ -155,11 +156,11 @@ func (c *Catalog) keeperUntil(t *Table, d *wire.SavedDeletion, nowMs int64) (kee
 // loadsKeepMs returns for how long the editions in force keep a deletion's garbage. Each has the time that was set at its grant.
 func (c *Catalog) loadsKeepMs(t *Table, d *wire.SavedDeletion, nowMs int64) (forMs int64) {
 	removedMs := c.timeMs
-	if oldest, ok := t.garbage.Oldest(); ok && d.LastHold+d.LastMark == 0 && d.Shown.DoneUnixMs != 0 {
+	if oldest, ok := t.state.Garbage.Oldest(); ok && d.LastHold+d.LastMark == 0 && d.Shown.DoneUnixMs != 0 {
 		removedMs = max(oldest.RemovedMs, c.timeMs-(nowMs-d.Shown.DoneUnixMs))
 	}
 	holds := editions.get(c).GetHolds()
-	for _, h := range holds[firstHoldOf(holds, t.table):firstHoldOf(holds, t.table+1)] {
+	for _, h := range holds[firstHoldOf(holds, t.state.TableID):firstHoldOf(holds, t.state.TableID+1)] {
 		if h.SinceMs <= removedMs {
 			forMs = max(forMs, h.UntilMs-c.EditionClock())
 		}
@@ -170,19 +171,19 @@ func (c *Catalog) loadsKeepMs(t *Table, d *wire.SavedDeletion, nowMs int64) (for
 // keeperOf says what may keep a deletion's rows in the store for longest, or "", and for about how long. That is 0 if it takes an operator.
 func (c *Catalog) keeperOf(t *Table, d *wire.SavedDeletion, nowMs int64) (keeper string, forMs int64) {
 	// A published table's editions keep files for up to twice their time.
-	settings, delayMs := c.Settings(), int64(c.deleteDelayMs()+2*t.spec.GetIceberg().GetKeepMs())
-	n, _ := findHold(c.backups.Holds, d.LastHold+1)
+	settings, delayMs := c.Settings(), int64(c.deleteDelayMs()+2*t.state.Spec.GetIceberg().GetKeepMs())
+	n, _ := table.FindHold(c.backups.Holds, d.LastHold+1)
 	older, newer := c.backups.Holds[:n], c.backups.Holds[n:]
-	isKept := d.LastHold != 0 && (t.kept.files > 0 || d.LastMark != 0)
-	inBackup, isGarbage := isKept && len(older) > 0, isKept || d.LastMark != 0 || t.garbage.Collected() < d.LastGarbage
+	isKept := d.LastHold != 0 && (t.state.Kept.Files > 0 || d.LastMark != 0)
+	inBackup, isGarbage := isKept && len(older) > 0, isKept || d.LastMark != 0 || t.state.Garbage.Collected() < d.LastGarbage
 	switch {
-	case t.borrowed:
+	case t.state.Borrowed:
 		return "imported files, which are another cluster's to delete", 0
-	case t.deletingPaused && isGarbage:
+	case t.state.DeletingPaused && isGarbage:
 		return `the table's pause of deleting: see "tamp resume --deleting"`, 0
-	case t.garbage.Holds():
+	case t.state.Garbage.Holds():
 		return `replaced files that are held: see "tamp status"`, 0
-	case t.unneeded.Totals().Files > 0:
+	case t.state.UnneededLog.Totals().Files > 0:
 		return `imported files, until they are released: see "tamp unneeded"`, 0
 	case inBackup:
 		toCome := int64(settings.GetBackupsKept()) - int64(len(slices.DeleteFunc(slices.Clone(newer), func(h *wire.BackupHold) bool {
@@ -204,10 +205,10 @@ func (c *Catalog) keeperOf(t *Table, d *wire.SavedDeletion, nowMs int64) (keeper
 
 // noteKeepers follows the end of a deletion.
 func (c *Catalog) noteKeepers(t *Table, d *wire.SavedDeletion) {
-	if d.LastGarbage = t.garbage.Last(); t.Tidying() {
-		d.LastMark = uint64(t.runs.Marks[len(t.runs.Marks)-1].Through)
+	if d.LastGarbage = t.state.Garbage.Last(); t.Tidying() {
+		d.LastMark = uint64(t.state.RunList.Marks[len(t.state.RunList.Marks)-1].Through)
 	}
-	if t.kept.files > 0 || t.Tidying() {
+	if t.state.Kept.Files > 0 || t.Tidying() {
 		d.LastHold = c.backups.GetLast()
 	}
 }
@@ -215,14 +216,14 @@ func (c *Catalog) noteKeepers(t *Table, d *wire.SavedDeletion) {
 // reviveKeepers follows a rewind, given the deletions that had ended in the state that it left, and whether it has moved garbage.
 // If one had not ended there, an earlier rewind had brought its rows back, so they have only now left the table.
 func (c *Catalog) reviveKeepers(t *Table, hadEnded []*wire.SavedDeletion, moved bool) {
-	if len(t.deletions.GetEnded()) == 0 {
+	if len(t.state.Deletions.GetEnded()) == 0 {
 		return
 	}
 	ended := c.changeDeletions(t).Ended
 	for i := range ended {
 		d := copyOfDeletion(ended[i])
 		ended[i] = d
-		if j := indexOfRequest(hadEnded, d.Shown.Request); j >= 0 && hadEnded[j].Shown.State == d.Shown.State && !moved {
+		if j := table.IndexOfRequest(hadEnded, d.Shown.Request); j >= 0 && hadEnded[j].Shown.State == d.Shown.State && !moved {
 			d.LastGarbage, d.LastMark, d.LastHold = hadEnded[j].LastGarbage, 0, hadEnded[j].LastHold
 		} else {
 			c.noteKeepers(t, d)
@@ -234,7 +235,7 @@ func (c *Catalog) reviveKeepers(t *Table, hadEnded []*wire.SavedDeletion, moved 
 // followKeepers follows the making of garbage from files that left the table earlier: dropped runs, or all those that ended backups had kept.
 func (c *Catalog) followKeepers(t *Table, released bool) {
 	waits := func(d *wire.SavedDeletion) bool { return d.LastMark != 0 || released && d.LastHold != 0 }
-	if !slices.ContainsFunc(t.deletions.GetEnded(), waits) {
+	if !slices.ContainsFunc(t.state.Deletions.GetEnded(), waits) {
 		return
 	}
 	ended := c.changeDeletions(t).Ended
@@ -243,10 +244,10 @@ func (c *Catalog) followKeepers(t *Table, released bool) {
 			continue
 		}
 		d = copyOfDeletion(d)
-		if ended[i], d.LastGarbage = d, t.garbage.Last(); !t.Tidying() || uint64(t.runs.Marks[0].Through) > d.LastMark {
+		if ended[i], d.LastGarbage = d, t.state.Garbage.Last(); !t.Tidying() || uint64(t.state.RunList.Marks[0].Through) > d.LastMark {
 			d.LastMark = 0
 		}
-		if older, _ := findHold(c.backups.Holds, d.LastHold+1); released && older == 0 {
+		if older, _ := table.FindHold(c.backups.Holds, d.LastHold+1); released && older == 0 {
 			d.LastHold = 0
 		}
 	}

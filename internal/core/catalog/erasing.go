@@ -7,6 +7,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/fileset"
 	"github.com/quarrystone/tamp/internal/core/garbage"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -33,8 +34,8 @@ type ErasureWork struct {
 
 // ErasureWork looks at one table.
 func (c *Catalog) ErasureWork(t *Table) ErasureWork {
-	work := ErasureWork{Table: t.table, Source: c.sourceOf(t.table)}
-	for _, d := range t.deletions.GetEnded() {
+	work := ErasureWork{Table: t.state.TableID, Source: c.sourceOf(t.state.TableID)}
+	for _, d := range t.state.Deletions.GetEnded() {
 		if d.Shown.State != tampv1.DeletionState_DELETION_STATE_DONE || c.isSearchedClean(d) {
 			continue
 		}
@@ -62,17 +63,17 @@ func (c *Catalog) noteImportedFolder(t *Table, runs []*tampv1.Run) {
 	if c.Level() < wire.Level5 {
 		return
 	}
-	copies, isFirst := rules.ImportCopies(c.Settings().GetRoot(), t.table), t.importedRuns == 0
+	copies, isFirst := rules.ImportCopies(c.Settings().GetRoot(), t.state.TableID), t.state.ImportedRuns == 0
 	for _, run := range runs {
 		for _, f := range run.GetFiles() {
 			path := strings.TrimPrefix(f.GetPath(), copies)
 			if isFirst {
-				t.importedUnder, isFirst = path, false
+				t.state.ImportedUnder, isFirst = path, false
 			}
-			t.importedUnder = rules.CommonFolder(t.importedUnder, path)
+			t.state.ImportedUnder = rules.CommonFolder(t.state.ImportedUnder, path)
 		}
 	}
-	t.importedUnder = strings.Clone(t.importedUnder)
+	t.state.ImportedUnder = strings.Clone(t.state.ImportedUnder)
 }
 
 // An Inventory tells which objects of the store one table accounts for, at one version. Any one goroutine may use it, and it reads from the disk.
@@ -82,8 +83,8 @@ type Inventory struct {
 	// Imports has the folders in which the table's imported files, or copies of them, were. "" is the whole bucket.
 	Imports []string
 
-	image  *Image
-	open   openTokens
+	image  *table.Image
+	open   table.OpenTokens
 	ledger ledger
 	known  *fileset.Set
 }
@@ -95,13 +96,13 @@ func (c *Catalog) Inventory(id TableID) *Inventory {
 		return nil
 	}
 	inventory := &Inventory{Uploads: c.TableFolder(id), image: t.Image(), open: c.openTokens()}
-	if t.importedRuns == 0 {
+	if t.state.ImportedRuns == 0 {
 		return inventory
 	}
-	inventory.ledger, inventory.Imports = c.ledger.frozen(), []string{rules.AllImportCopies(t.root)}
+	inventory.ledger, inventory.Imports = c.ledger.frozen(), []string{rules.AllImportCopies(t.state.Root)}
 	// An import below level 5 noted no folder. The whole bucket is worth listing only if objects may have come back.
-	if t.importedUnder != "" || c.storeMayHaveMoved() || len(c.chain.GetRollbacks()) > 0 {
-		inventory.Imports = append(inventory.Imports, t.importedUnder)
+	if t.state.ImportedUnder != "" || c.storeMayHaveMoved() || len(c.chain.GetRollbacks()) > 0 {
+		inventory.Imports = append(inventory.Imports, t.state.ImportedUnder)
 	}
 	return inventory
 }
@@ -112,7 +113,7 @@ func (in *Inventory) knows(path string) bool {
 		for path := range in.image.Known {
 			in.known.Add(path, 0)
 		}
-		for _, body := range in.image.unneeded.Packed {
+		for _, body := range in.image.UnneededLog().Packed {
 			for _, path := range garbage.Parse(body).Files {
 				in.known.Add(path, 0)
 			}
@@ -123,8 +124,8 @@ func (in *Inventory) knows(path string) bool {
 
 // IsStrayUpload reports whether an object was uploaded under a token up to some counter, and the table neither uses it nor has it as garbage.
 func (in *Inventory) IsStrayUpload(path string, lastCounter uint64) bool {
-	n, ok := rules.ParsePath(in.image.root, path)
-	return ok && n.Counter <= lastCounter && !in.open.has(n.Counter) && !in.knows(path)
+	n, ok := rules.ParsePath(in.image.Root(), path)
+	return ok && n.Counter <= lastCounter && !in.open.Has(n.Counter) && !in.knows(path)
 }
 
 // WasReleased reports whether the table imported a path, and has since had it deleted.
@@ -133,19 +134,19 @@ func (in *Inventory) WasReleased(path string) bool {
 		return false
 	}
 	e, imported := in.ledger.get(path)
-	return imported && e.table == in.image.table
+	return imported && e.table == in.image.ID()
 }
 
 // IsOriginalOfReleased reports whether the table imported a copy of an object, and has since had that copy deleted.
 func (in *Inventory) IsOriginalOfReleased(path string) bool {
-	return in.WasReleased(rules.ImportCopies(in.image.root, in.image.table) + path)
+	return in.WasReleased(rules.ImportCopies(in.image.Root(), in.image.ID()) + path)
 }
 
 // IsOtherCopyOfReleased reports whether another table's import made an object, as its copy of a file whose rows this table has released.
 // An import that is undone and repeated leaves such a copy, since the second table has a new id.
 func (in *Inventory) IsOtherCopyOfReleased(path string) bool {
-	below, isCopy := strings.CutPrefix(path, rules.AllImportCopies(in.image.root))
+	below, isCopy := strings.CutPrefix(path, rules.AllImportCopies(in.image.Root()))
 	_, original, _ := strings.Cut(below, "/")
-	return isCopy && !strings.HasPrefix(path, rules.ImportCopies(in.image.root, in.image.table)) &&
+	return isCopy && !strings.HasPrefix(path, rules.ImportCopies(in.image.Root(), in.image.ID())) &&
 		(in.WasReleased(original) || in.IsOriginalOfReleased(original))
 }

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quarrystone/tamp/internal/core/table"
+	"github.com/quarrystone/tamp/internal/core/view/listing"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -25,7 +27,7 @@ func addOldRuns(t *testing.T, c *Catalog, positions string) *Catalog {
 func TestAFoldOfANewestWinsCellTakesAllItsRunsOrNone(t *testing.T) {
 	for positions, want := range map[string]bool{"1": false, "2": false, "1, 2": true} {
 		m := withOldRuns(t, positions).Merges()[0]
-		if got := slices.ContainsFunc(m.Islands(m.Runs())[0].Files, func(f FileOutline) bool { return f.Wanted }); got != want {
+		if got := slices.ContainsFunc(m.Islands(m.Runs())[0].Files, func(f table.FileOutline) bool { return f.Wanted }); got != want {
 			t.Errorf("a fold of the runs at %s wants files: %t", positions, got)
 		}
 	}
@@ -45,7 +47,7 @@ func TestAStepOfAnEarlierAgeMovesNothing(t *testing.T) {
 	c := withOldRuns(t, "1, 2")
 	for _, age := range []int64{4, 5} {
 		applyOne(c, &wire.Command{Op: &wire.Command_DownsamplingStep{DownsamplingStep: &wire.DownsamplingStep{Table: 64, AgeSeconds: age, Before: 1000000009}}})
-		if reason := reloaded(t, c).Table("t").uncorrectable(Cell{Window: 1000000008}, nil); strings.Contains(reason, "could not overwrite") != (age == 5) {
+		if reason := reloaded(t, c).Table("t").state.Uncorrectable(Cell{Window: 1000000008}, nil); strings.Contains(reason, "could not overwrite") != (age == 5) {
 			t.Errorf("after a step of age %d, a correction gets %q", age, reason)
 		}
 	}
@@ -54,7 +56,7 @@ func TestAStepOfAnEarlierAgeMovesNothing(t *testing.T) {
 func TestAnEarlierProgramCannotExportFoldedRows(t *testing.T) {
 	image := withOldRuns(t, "1, 2").Table("t").Image()
 	for _, knows := range []bool{false, true} {
-		if _, err := image.JudgeListing(&tampv1.ListFilesRequest{Sequences: true, CopiesJoining: knows}); (err == nil) != knows {
+		if _, err := listing.Judge(image, &tampv1.ListFilesRequest{Sequences: true, CopiesJoining: knows}); (err == nil) != knows {
 			t.Errorf("a program that copies the whole spec (%t) got %v", knows, err)
 		}
 	}
@@ -64,7 +66,7 @@ func TestALongerAgeReachesOnlyItsOwnCells(t *testing.T) {
 	const start = `start_rewrites {table: 64 starts {kind: REWRITE_KIND_FOLD window: 1000000000 positions: [1, 2]}}`
 	c := withOldRuns(t, "1, 2")
 	applyLines(t, c, `alter_table {table: "t" id: 64 revision: 1 downsampling {age_seconds: 9 before: 999999997 transform: "x"}}`)
-	if c = reloaded(t, c); len(c.Merges()) != 0 || c.Table("t").uncorrectable(Cell{Window: 1000000000}, nil) == "" {
+	if c = reloaded(t, c); len(c.Merges()) != 0 || c.Table("t").state.Uncorrectable(Cell{Window: 1000000000}, nil) == "" {
 		t.Fatalf("there are %d folds, and the cell must still count as one that may be folded", len(c.Merges()))
 	}
 	for folds, before := range []string{"1000000000", "1000000001"} {
@@ -80,8 +82,8 @@ func TestAnAgeMayReachBeyond1970(t *testing.T) {
 		`alter_table {table: "t" id: 64 downsampling {age_seconds: 5 before: -150 transform: "x"}}`,
 		`downsampling_step {table: 64 age_seconds: 5 left {}}`)
 	table := c.Table("t")
-	table.cached.windowSeconds = 100
-	if !table.isAged(Cell{Window: -300}) || table.isAged(Cell{Window: -200}) {
-		t.Errorf("the rule is %v, and its last window %d", table.Spec().GetDownsampling(), table.lastFoldedWindow())
+	table.state.CachedSpec.WindowSeconds = 100
+	if !table.state.IsAged(Cell{Window: -300}) || table.state.IsAged(Cell{Window: -200}) {
+		t.Errorf("the rule is %v, and its last window %d", table.Spec().GetDownsampling(), table.state.LastFoldedWindow())
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/core/view/collect"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -21,7 +22,7 @@ func manyTables(n int) *Catalog {
 
 func pauseDeleting(c *Catalog, t *Table, paused bool) {
 	applyOne(c, &wire.Command{Op: &wire.Command_AlterTable{AlterTable: &tampv1.AlterTableRequest{
-		Table: t.spec.GetName(), Id: uint64(t.table), Revision: t.revision, DeletingPaused: &paused,
+		Table: t.state.Spec.GetName(), Id: uint64(t.state.TableID), Revision: t.state.Revision, DeletingPaused: &paused,
 	}}})
 }
 
@@ -51,7 +52,7 @@ func TestBlockedGarbageIsPassedOnceAndComesBack(t *testing.T) {
 	c.Apply(&wire.Entry{TimeMs: c.lastRemovalMs + c.timeMs - c.dueBeforeMs() + 5})
 	expect := func(when string, due int) {
 		t.Helper()
-		if got := len(c.DueGarbage(10)); got != due || c.dueGarbage.Len() != due || c.garbageOverdueMs() != 5 || c.Check() != nil {
+		if got := len(collect.OpenGarbage(c.DueGarbage(10))); got != due || c.dueGarbage.Len() != due || c.garbageOverdueMs() != 5 || c.Check() != nil {
 			t.Fatalf("%s: %d tables are due, %d indexed, overdue by %d ms (%v)", when, got, c.dueGarbage.Len(), c.garbageOverdueMs(), c.Check())
 		}
 	}
@@ -63,7 +64,7 @@ func TestBlockedGarbageIsPassedOnceAndComesBack(t *testing.T) {
 	expect("resumed", 1)
 	pauseDeleting(c, c.Table("t"), true)
 	expect("paused again", 0)
-	drop := &wire.Command{Op: &wire.Command_DropTable{DropTable: &tampv1.DropTableRequest{Table: "t", Id: uint64(c.Table("t").table)}}}
+	drop := &wire.Command{Op: &wire.Command_DropTable{DropTable: &tampv1.DropTableRequest{Table: "t", Id: uint64(c.Table("t").state.TableID)}}}
 	if refusal := applyOne(c, drop).GetRefusal(); refusal.GetCode() != tampv1.RefusalCode_REFUSAL_CODE_CONFLICT {
 		t.Fatalf("the drop of a paused table got %v", refusal)
 	}

@@ -3,6 +3,7 @@ package catalog
 import (
 	"github.com/quarrystone/tamp/internal/core/garbage"
 	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -12,26 +13,21 @@ func init() {
 		check: unchecked[*wire.Collected], tableID: (*wire.Collected).GetTable, apply: (*Catalog).collected,
 		needs: func(c *Catalog, req *wire.Collected) {
 			if t := c.table(TableID(req.GetTable())); t != nil {
-				t.garbage.NeedsOfCollect(req.GetThrough())
+				t.state.Garbage.NeedsOfCollect(req.GetThrough())
 			}
 		},
 	})
 }
 
-func (t *tableState) garbageHead() (timed, bool) {
-	oldest, ok := t.garbage.Oldest()
-	return timed{oldest.RemovedMs, uint64(t.table)}, ok
-}
-
 // indexGarbage enters a table in the catalog's indexes of garbage.
 func (c *Catalog) indexGarbage(t *Table) {
-	if head, ok := t.garbageHead(); ok {
+	if head, ok := t.state.GarbageHead(); ok {
 		c.dueGarbage.Set(head)
 	}
-	if t.garbage.Holds() {
-		c.holding.Insert(t.table)
+	if t.state.Garbage.Holds() {
+		c.holding.Insert(t.state.TableID)
 	} else {
-		c.holding.Delete(t.table)
+		c.holding.Delete(t.state.TableID)
 	}
 }
 
@@ -55,7 +51,7 @@ type leavingRuns struct {
 
 // leaving's result lasts until it is next called.
 func (c *Catalog) leaving(packed string) *leavingRuns {
-	return c.leavingRuns.read(packed, c.backups.inForce(), nil)
+	return c.leavingRuns.read(packed, c.backups.InForce(), nil)
 }
 
 func (l *leavingRuns) read(packed string, holds []*wire.BackupHold, job *Job) *leavingRuns {
@@ -67,7 +63,7 @@ func (l *leavingRuns) read(packed string, holds []*wire.BackupHold, job *Job) *l
 		if l.job != nil {
 			l.pairs.See(l.job.Table.NewestWins(), run.Cell, run.Bytes, &of)
 		}
-		if l.runs == 0 {
+		if l.Runs == 0 {
 			l.facts.First = of.First
 		}
 		l.facts.Last = of.Last
@@ -78,10 +74,10 @@ func (l *leavingRuns) read(packed string, holds []*wire.BackupHold, job *Job) *l
 
 func (l *leavingRuns) see(f *File) {
 	if l.job != nil {
-		l.path = l.job.Table.names().AppendPath(l.path[:0], f.Origin, f.Name)
+		l.path = l.job.Table.state.Names().AppendPath(l.path[:0], f.Origin, f.Name)
 		l.inputsHash += tampv1.HashPath(l.path)
 	}
-	if !inBackup(l.holds, f.Origin) {
+	if !table.InBackup(l.holds, f.Origin) {
 		l.names = garbage.AppendFile(l.names, f.Origin, f.Name)
 		l.garbage++
 		l.garbageBytes += f.Bytes
@@ -90,7 +86,7 @@ func (l *leavingRuns) see(f *File) {
 
 // discard makes garbage of runs. They are deleted only once their successor's files are in the store.
 func (c *Catalog) discard(t *Table, runs *leavingRuns, by Successor) {
-	if runs.garbage < runs.files {
+	if runs.garbage < runs.Files {
 		c.keepForBackups(t, runs, by)
 	}
 	if runs.garbage > 0 {
@@ -109,8 +105,8 @@ func (c *Catalog) dueBeforeMs() int64 {
 func (c *Catalog) addGarbage(t *Table, names []byte, files, bytes uint64, by Successor) {
 	c.touch(t)
 	c.buf = append(garbage.AppendHead(c.buf[:0], garbage.Record{RemovedMs: c.timeMs, Bytes: bytes, Stamp: c.lastCounter, By: by}), names...)
-	t.garbage.Append(c.buf, files, bytes)
-	if t.garbage.Last() == t.garbage.Collected()+1 {
+	t.state.Garbage.Append(c.buf, files, bytes)
+	if t.state.Garbage.Last() == t.state.Garbage.Collected()+1 {
 		c.indexGarbage(t)
 	}
 	c.gauges.garbage += int64(files)
@@ -126,19 +122,19 @@ func (c *Catalog) collected(req *wire.Collected) *wire.Outcome {
 		return &wire.Outcome{}
 	}
 	c.touch(t)
-	if head, ok := t.garbageHead(); ok {
+	if head, ok := t.state.GarbageHead(); ok {
 		c.dueGarbage.Delete(head)
 		c.blockedGarbage.Delete(head)
 	}
-	before := t.garbage.Totals()
+	before := t.state.Garbage.Totals()
 	req = &wire.Collected{Through: min(req.GetThrough(), c.deletableThrough(t)), Hold: req.GetHold(), Freed: req.GetFreed(), Mended: req.GetMended()}
-	t.garbage.Collect(req, func(r garbage.Record) {
-		if t.importedRuns > 0 && !t.borrowed {
+	t.state.Garbage.Collect(req, func(r garbage.Record) {
+		if t.state.ImportedRuns > 0 && !t.state.Borrowed {
 			c.keepUnneeded(t, r)
 		}
 	})
-	c.gauges.garbage += int64(t.garbage.Totals().Files - before.Files)
-	c.gauges.held += int64(t.garbage.Totals().HeldFiles - before.HeldFiles)
+	c.gauges.garbage += int64(t.state.Garbage.Totals().Files - before.Files)
+	c.gauges.held += int64(t.state.Garbage.Totals().HeldFiles - before.HeldFiles)
 	c.indexGarbage(t)
 	c.noteIfSpent(t)
 	return &wire.Outcome{}

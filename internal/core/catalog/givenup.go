@@ -37,7 +37,7 @@ func Lent(register *wire.Backups) []*wire.BackupHold {
 // HoldLent is for a state that a takeover has loaded. It holds its live files for each of these backups of which it has no tag.
 // The register marks them all as exported, and lists as missing those that it had not completed.
 func (c *Catalog) HoldLent(lent []*wire.BackupHold, shards int) {
-	b := c.backups.change()
+	b := c.backups.Change()
 	for _, of := range lent {
 		if !hasTag(b, of) {
 			c.addHold(&wire.BackupHold{Cluster: of.Cluster, Id: of.Id, Request: of.Request, Epoch: of.Epoch, At: &wire.TagLink{}, Settled: true})

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/view/collect"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -18,7 +19,7 @@ func TestAPinEndsAtItsMaximumAgeHoweverItIsRenewed(t *testing.T) {
 	for age := int64(3000); age <= 60_000; age += 3000 {
 		renew := &wire.Command{Op: &wire.Command_Renew{Renew: &tampv1.RenewRequest{Token: pin, Progress: uint64(age)}}}
 		verdict := c.Apply(&wire.Entry{TimeMs: from + age, Commands: []*wire.Command{renew}})[0].GetVerdict()
-		open, due := verdict.GetKind() == tampv1.VerdictKind_VERDICT_KIND_RENEWED, len(c.DueGarbage(10)) > 0
+		open, due := verdict.GetKind() == tampv1.VerdictKind_VERDICT_KIND_RENEWED, len(collect.OpenGarbage(c.DueGarbage(10))) > 0
 		if open != (age < 60_000) || due == open {
 			t.Fatalf("after %d ms the verdict is %v, and garbage is due: %v", age, verdict, due)
 		}
@@ -31,7 +32,7 @@ func emptyTable(c *Catalog) {
 	drop := &tampv1.AlterTableRequest{Table: "t", Id: uint64(table.ID()), Revision: table.Info().GetRevision(), Drop: &tampv1.Cells{MinWindow: new(int64(0))}}
 	applyOne(c, &wire.Command{Op: &wire.Command_AlterTable{AlterTable: drop}})
 	c.Apply(&wire.Entry{TimeMs: c.timeMs + 2000})
-	for _, g := range c.DueGarbage(1 << 20) {
+	for _, g := range collect.OpenGarbage(c.DueGarbage(1 << 20)) {
 		due := slices.Collect(g.Due)
 		applyOne(c, &wire.Command{Op: &wire.Command_Collected{Collected: collectedThrough(c, due[len(due)-1].Number)}})
 	}

@@ -26,10 +26,10 @@ func (c *Catalog) judgeReadVersion(t *Table, req *wire.Result) *wire.Outcome {
 	case c.Level() < wire.Level5:
 		return invalid("the table's shard has yet to reach level 5, which read_version needs")
 	case read == math.MaxUint64: // The writer has read nothing.
-	case read > t.version:
-		return invalid("the writer says that it read version %d, and the table has only reached %d", read, t.version)
-	case read < t.guardedVersion:
-		return conflict("the writer read version %d, and another changed the table at version %d: read it again", read, t.guardedVersion)
+	case read > t.state.Version:
+		return invalid("the writer says that it read version %d, and the table has only reached %d", read, t.state.Version)
+	case read < t.state.GuardedVersion:
+		return conflict("the writer read version %d, and another changed the table at version %d: read it again", read, t.state.GuardedVersion)
 	}
 	return nil
 }
@@ -39,7 +39,7 @@ func isGuarded(req *wire.Result) bool { return req.Rare != nil && req.Rare.ReadV
 // noteGuarded follows an ingest's changes to its table.
 func (c *Catalog) noteGuarded(t *Table, req *wire.Result) {
 	if isGuarded(req) && req.Runs != "" {
-		t.guardedVersion = t.version
+		t.state.GuardedVersion = t.state.Version
 	} else if req.Rare.GetReplace() != nil {
 		c.noteRemovedRows(t)
 	}
@@ -47,8 +47,8 @@ func (c *Catalog) noteGuarded(t *Table, req *wire.Result) {
 
 // noteRemovedRows follows a change that may have taken rows from a table. What engines have read of it is then stale.
 func (c *Catalog) noteRemovedRows(t *Table) {
-	if t.spec.GetIceberg() != nil && t.changedIn == c.entries && c.Level() >= wire.Level5 {
-		t.guardedVersion = t.version
+	if t.state.Spec.GetIceberg() != nil && t.changedIn == c.entries && c.Level() >= wire.Level5 {
+		t.state.GuardedVersion = t.state.Version
 	}
 }
 
@@ -56,7 +56,7 @@ func (c *Catalog) noteRemovedRows(t *Table) {
 // Suppose that an upsert reads version 5, and a blind append adds its key at version 6. That was a plain ingest, so nothing else would stop the upsert.
 func (c *Catalog) noteStrictAppends(t *Table, next *tampv1.TableSpec) {
 	isStrict := func(spec *tampv1.TableSpec) bool { return spec.GetIceberg() != nil && !rules.AppendsBlindly(spec) }
-	if !isStrict(t.spec) && isStrict(next) && c.Level() >= wire.Level5 {
-		t.guardedVersion = t.version
+	if !isStrict(t.state.Spec) && isStrict(next) && c.Level() >= wire.Level5 {
+		t.state.GuardedVersion = t.state.Version
 	}
 }

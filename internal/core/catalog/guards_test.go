@@ -3,6 +3,7 @@ package catalog
 import (
 	"testing"
 
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -85,9 +86,9 @@ func (s *firedSignal) Fire() { s.fired = true }
 func TestAVersionWithNoNewRowsWakesFollowers(t *testing.T) {
 	c, signal := New(0, 1, nil), &firedSignal{}
 	applyLines(t, c, `create_table {spec {name: "t" format: "f"}}`, `begin_ingest {table: "t"}`)
-	table := c.Table("t")
-	c.Follow(table, Cursor{})
-	table.Signal(signal)
+	tbl := c.Table("t")
+	c.Follow(tbl, table.Cursor{})
+	tbl.Signal(signal)
 	outcome := applyLines(t, c, `commit {#1 producer: "p" sequence: 1}`)
 	if outcome.GetVerdict().GetVersion() != 1 || !signal.fired {
 		t.Errorf("after %v, a follower was woken: %t", outcome, signal.fired)

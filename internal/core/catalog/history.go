@@ -4,11 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/quarrystone/tamp/internal/core/predicate"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -27,18 +26,13 @@ type history struct {
 	// Every change after this version is in changes, oldest first. Readers share the slice, so it is
 	// only appended to or cut at the front.
 	after   Version
-	changes []change
+	changes []table.ChangedSpan
 	// Whether a reader asked since the last sweep.
 	asked  bool
 	signal Signal
 	// columns is the hash for cursors, as of this spec.
 	hashed  *tampv1.TableSpec
 	columns uint64
-}
-
-type change struct {
-	version Version
-	Span
 }
 
 // A Signal is fired once, during Apply, when its table changes.
@@ -53,9 +47,9 @@ func (h *history) record(t *Table, s Span) {
 	} else {
 		s.Cell = s.Detached()
 	}
-	h.changes = append(h.changes, change{t.version, s})
-	if extra := len(h.changes) - minHistory - int(t.size.runs); extra > 0 {
-		h.after, h.changes = h.changes[extra-1].version, h.changes[extra:]
+	h.changes = append(h.changes, table.ChangedSpan{Version: t.state.Version, Span: s})
+	if extra := len(h.changes) - minHistory - int(t.state.Size.Runs); extra > 0 {
+		h.after, h.changes = h.changes[extra-1].Version, h.changes[extra:]
 	}
 	h.wake()
 }
@@ -96,77 +90,48 @@ func (f *followed) forget(timeMs int64) {
 	})
 }
 
-// A Cursor names one version of one table. Ids and versions may be issued again after a loss of
-// history, so it has the incarnation too. The zero Cursor names none.
-type Cursor struct {
-	incarnation uint32
-	table       TableID
-	version     Version
-	// columns is a hash of the table's, which change without a new version. It is 0 while a member may not know of it.
-	columns uint64
-}
-
-const cursorFormat = "%08x-%d-%d-%x"
-
-func (c Cursor) String() string {
-	return strings.TrimSuffix(fmt.Sprintf(cursorFormat, c.incarnation, c.table, c.version, c.columns), "-0")
-}
-
 // ParseCursor reads what String wrote. The empty string is the zero Cursor.
-func ParseCursor(text string) (c Cursor, err error) {
+func ParseCursor(text string) (c table.Cursor, err error) {
 	if text == "" {
 		return c, nil
 	}
-	if _, err := fmt.Sscanf(text+"-0", cursorFormat, &c.incarnation, &c.table, &c.version, &c.columns); err != nil || c.String() != text {
+	if _, err := fmt.Sscanf(text+"-0", table.CursorFormat, &c.Incarnation, &c.Table, &c.Version, &c.Columns); err != nil || c.String() != text {
 		return c, fmt.Errorf("%.80q is not a cursor: give one from a listing, or set follow to get the first", text)
 	}
 	return c, nil
 }
 
-func (c *Catalog) cursorOf(t *Table) Cursor {
-	cursor, h := Cursor{incarnation: c.Incarnation(), table: t.table, version: t.version}, t.history
-	if h.hashed != t.spec {
-		h.hashed, h.columns = t.spec, mix(xxhash.Sum64String(t.spec.GetFormatOptions()), xxhash.Sum64String(t.spec.GetSchema()))
+func (c *Catalog) cursorOf(t *Table) table.Cursor {
+	cursor, h := table.Cursor{Incarnation: c.Incarnation(), Table: t.state.TableID, Version: t.state.Version}, t.history
+	if h.hashed != t.state.Spec {
+		h.hashed, h.columns = t.state.Spec, table.Mix(xxhash.Sum64String(t.state.Spec.GetFormatOptions()), xxhash.Sum64String(t.state.Spec.GetSchema()))
 	}
-	if c.Level() >= wire.Level4 && t.spec.GetFormatOptions() != "" {
-		cursor.columns = h.columns
+	if c.Level() >= wire.Level4 && t.state.Spec.GetFormatOptions() != "" {
+		cursor.Columns = h.columns
 	}
 	return cursor
 }
 
-// An Update takes a follower from one version of a table to another. It may be used on any goroutine.
-type Update struct {
-	*Image
-	Cursor Cursor
-	// ChangesOnly is false if the follower needs the whole image.
-	ChangesOnly bool
-	// Pruner is set by a reader that has a filter of rows.
-	Pruner *predicate.Pruner
-	// MayEncode, if it is set, is asked before Encode works on some runs. It may wait.
-	MayEncode func(packedBytes int) bool
-	changes   []change
-}
-
 // Follow returns the update from a cursor to the present, and keeps the table's history from now on.
-func (c *Catalog) Follow(t *Table, since Cursor) Update {
+func (c *Catalog) Follow(t *Table, since table.Cursor) table.Update {
 	return c.FollowFor(t, since, &tampv1.ListFilesRequest{})
 }
 
 // FollowFor is Follow for an update that is good only for listings with a filter.
-func (c *Catalog) FollowFor(t *Table, since Cursor, filter *tampv1.ListFilesRequest) Update {
+func (c *Catalog) FollowFor(t *Table, since table.Cursor, filter *tampv1.ListFilesRequest) table.Update {
 	if t.history == nil {
-		t.history = &history{after: t.version}
+		t.history = &history{after: t.state.Version}
 		c.followed.tables = append(c.followed.tables, t)
 	}
 	h := t.history
 	h.asked = true
-	u := Update{Image: t.ImageFor(filter), Cursor: c.cursorOf(t)}
+	u := table.Update{Image: t.ImageFor(filter), Cursor: c.cursorOf(t)}
 	// With other columns, a filter may choose other files of those that stayed.
-	choosesAlike := since.columns == u.Cursor.columns || filter.GetFilter() == nil && filter.GetWhere() == ""
-	u.ChangesOnly = choosesAlike && since.incarnation == c.Incarnation() && since.table == t.table && h.after <= since.version && since.version <= t.version
+	choosesAlike := since.Columns == u.Cursor.Columns || filter.GetFilter() == nil && filter.GetWhere() == ""
+	u.ChangesOnly = choosesAlike && since.Incarnation == c.Incarnation() && since.Table == t.state.TableID && h.after <= since.Version && since.Version <= t.state.Version
 	if u.ChangesOnly {
-		first, _ := slices.BinarySearchFunc(h.changes, since.version+1, func(c change, version Version) int { return cmp.Compare(c.version, version) })
-		u.changes = h.changes[first:]
+		first, _ := slices.BinarySearchFunc(h.changes, since.Version+1, func(c table.ChangedSpan, version Version) int { return cmp.Compare(c.Version, version) })
+		u.Changes = h.changes[first:]
 	}
 	return u
 }
@@ -178,22 +143,4 @@ func (t *Table) Signal(spare Signal) Signal {
 		t.history.signal = spare
 	}
 	return t.history.signal
-}
-
-// joinSpans returns the union of the changes' spans, in a listing's order.
-func joinSpans(changes []change) []Span {
-	spans := make([]Span, len(changes))
-	for i := range changes {
-		spans[i] = changes[i].Span
-	}
-	slices.SortFunc(spans, func(a, b Span) int { return cmp.Or(a.Compare(b.Cell), cmp.Compare(a.First, b.First)) })
-	joined := spans[:0]
-	for _, s := range spans {
-		if n := len(joined) - 1; n >= 0 && joined[n].Cell == s.Cell && s.First <= joined[n].Last+1 {
-			joined[n].Last = max(joined[n].Last, s.Last)
-		} else {
-			joined = append(joined, s)
-		}
-	}
-	return joined
 }

@@ -21,7 +21,7 @@ func (h *holders) add(l *lease, n int) {
 		h.byTable, h.byOwner = map[TableID]int{}, map[uint64]int{}
 	}
 	h.total += n
-	addCount(h.byTable, l.table.table, n)
+	addCount(h.byTable, l.table.state.TableID, n)
 	addCount(h.byOwner, l.owner, n)
 }
 
@@ -45,6 +45,3 @@ func (c *Catalog) endUploads() {
 		c.abandon(l, &tampv1.ReleaseRequest{Cause: tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK})
 	}
 }
-
-// Files returns the number of the table's live files.
-func (t *tableState) Files() uint64 { return t.size.files }

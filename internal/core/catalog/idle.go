@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/intact"
 	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -60,33 +61,33 @@ func (c *Catalog) copyOfSleeper(id TableID) *Table {
 func (c *Catalog) unpackSleeper(packed string) *Table {
 	h := unpackHeader(packed)
 	t := &Table{asleep: true, shelved: true}
-	t.load(h, c.common())
-	t.runs = runstore.OpenList(c.pager, t.loadStored(h))
+	t.state.Load(h, c.common())
+	t.state.RunList = runstore.OpenList(c.pager, t.state.LoadStored(h))
 	return t
 }
 
 func (c *Catalog) wake(t *Table) {
-	c.tables.Set(t.table, t)
-	c.tablesInOrder.Set(t.table, t)
+	c.tables.Set(t.state.TableID, t)
+	c.tablesInOrder.Set(t.state.TableID, t)
 	c.sleepers.count(t, -1)
 	t.asleep, t.digested, t.ranked = false, c.digestOf(t), rankOf(t)
 }
 
 // maySleep reports whether a table's header says all there is to it, and nothing points to it.
 func (c *Catalog) maySleep(t *Table) bool {
-	busy := len(t.jobList)+len(t.merges)+c.leases.holders.byTable[t.table] > 0 || t.history != nil || t.Tidying()
-	return !busy && t.runs.Saved() && t.queuesSaved() && t.producers.Len() <= maxProducersOfASleeper && !c.observer.Uses(t)
+	busy := len(t.jobList)+len(t.merges)+c.leases.holders.byTable[t.state.TableID] > 0 || t.history != nil || t.Tidying()
+	return !busy && t.state.RunList.Saved() && t.state.QueuesSaved() && t.state.ProducerMap.Len() <= maxProducersOfASleeper && !c.observer.Uses(t)
 }
 
 func (c *Catalog) sleep(t *Table) {
 	t.undigested = true // Damage must show in the digest before the header's hash vouches for it.
 	c.visit(t)
 	if !t.shelved {
-		c.shelves.set(t.table, packHeader(t.storedHeader()), t.Restless())
+		c.shelves.set(t.state.TableID, packHeader(t.state.StoredHeader()), t.Restless())
 	}
-	c.tables.Delete(t.table)
-	c.tablesInOrder.Delete(t.table)
-	c.images.Delete(t.table)
+	c.tables.Delete(t.state.TableID)
+	c.tablesInOrder.Delete(t.state.TableID)
+	c.images.Delete(t.state.TableID)
 	c.sleepers.count(t, 1)
 	// A stray pointer to the table, as in a B-tree's spare room, must not keep a view of the disk.
 	t.asleep, t.image = true, nil
@@ -184,9 +185,9 @@ func (s *sleepers) count(t *Table, n int64) {
 	merging, deleting := t.PausedByOperator()
 	times := uint64(n) // The sums wrap around, and are right all the same.
 	s.tables += times
-	s.mergingPaused += times * flagBits(merging && !t.dropped)
-	s.deletingPaused += times * flagBits(deleting && !t.dropped)
-	s.droppedAndPaused += times * flagBits(t.DroppedAndPaused())
+	s.mergingPaused += times * table.FlagBits(merging && !t.state.Dropped)
+	s.deletingPaused += times * table.FlagBits(deleting && !t.state.Dropped)
+	s.droppedAndPaused += times * table.FlagBits(t.DroppedAndPaused())
 	s.backlog += times * t.Backlog()
 	s.bytes += times * sizes.Bytes
 	s.overlaidRows += times * sizes.OverlaidRows

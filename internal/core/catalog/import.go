@@ -11,15 +11,9 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/garbage"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
-)
-
-// No token has counter 0, so such an origin marks files whose name is their whole path.
-var (
-	imported = Origin{}
-	// Only in garbage: an operator has allowed these to be deleted.
-	released = Origin{Incarnation: 1}
 )
 
 // UnknownImport names an unfinished import that began at level 1, which kept nothing by which to know the rest of it.
@@ -27,25 +21,6 @@ const UnknownImport = "begun by an earlier release"
 
 // CheckAgain ends the refusal of an import that another has overtaken.
 const CheckAgain = "since this one was checked: check it again"
-
-// imports is a table's state that only imports give it.
-type imports struct {
-	importedRuns uint64
-	importName   string   // That of the unfinished import.
-	importBegan  Position // The table's last before that import.
-	// Another cluster may still use some imported objects. Nothing says which, so none becomes unneeded.
-	borrowed bool
-	// Only in a shard that began before level 3, where an import said nothing of borrowing: all of the table's are later.
-	borrowingKnown bool
-	// Another cluster has written or merged some of its rows, so the ledger may lack paths whose rows it has had.
-	changedElsewhere bool
-	// An export that let an importer delete its files has ended.
-	wasHandedOver bool
-	// A folder that has every imported path, or its original. Empty means the whole bucket.
-	importedUnder string
-	// Garbage records that were collected, cut down to their imported objects.
-	unneeded garbage.Log
-}
 
 func init() {
 	register[*wire.Command_Import]((*wire.Command).GetImport, command[*tampv1.ImportRequest]{
@@ -71,7 +46,7 @@ func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
 	switch {
 	case req.GetId() == 0 && req.GetDryRun():
 		t = &Table{}
-	case t == nil || t.table != TableID(req.GetId()):
+	case t == nil || t.state.TableID != TableID(req.GetId()):
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table %q with id %d", req.GetTable(), req.GetId())
 	default:
 		if refusal := cmp.Or(t.judgeImportDuringRestore(req), c.judgeSequences(t, req.GetSequences())); refusal != nil {
@@ -79,11 +54,11 @@ func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
 		}
 		outcome.Table = t.Info()
 		if req.GetDryRun() {
-			outcome.Table.ImportedRuns, outcome.Table.Borrowed = t.importedRuns, t.borrowed || t.importedRuns > 0 && c.mayHaveBorrowed(t)
+			outcome.Table.ImportedRuns, outcome.Table.Borrowed = t.state.ImportedRuns, t.state.Borrowed || t.state.ImportedRuns > 0 && c.mayHaveBorrowed(t)
 		}
 	}
-	joining := t.joiningAfterImport(req)
-	if refusal := judgeFit(t.spec, joining); refusal != nil {
+	joining := t.state.JoiningAfterImport(req)
+	if refusal := table.JudgeFit(t.state.Spec, joining); refusal != nil {
 		return refusal
 	}
 	for i, run := range req.GetRuns() {
@@ -95,7 +70,7 @@ func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
 			if !ok || outcome.Present[i] || req.GetDryRun() && c.onlyReserves(e) {
 				continue
 			}
-			if e.table != t.table {
+			if e.table != t.state.TableID {
 				return c.importedElsewhere(f.GetPath(), e.table)
 			}
 			outcome.Present[i] = e == c.entryOf(t, run)
@@ -108,18 +83,18 @@ func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
 		if reason := cmp.Or(closed, unjoinedWindows(joining, run)); reason != "" && !outcome.Present[i] {
 			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%s", reason)
 		}
-		if !outcome.Present[i] && t.spec.GetIceberg() != nil {
+		if !outcome.Present[i] && t.state.Spec.GetIceberg() != nil {
 			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
 				`table %q is published, and engines may misread imported files: import into one that is not, and then run "tamp table alter --iceberg"`, req.GetTable())
 		}
-		if !outcome.Present[i] && t.exported {
+		if !outcome.Present[i] && t.state.Exported {
 			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "table %q was exported, so it takes no more rows: import into a new table", req.GetTable())
 		}
-		if !outcome.Present[i] && t.changedElsewhere && !t.importing && !madeByTamp(run) {
+		if !outcome.Present[i] && t.state.ChangedElsewhere && !t.state.Importing && !madeByTamp(run) {
 			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
 				"table %q was written to or merged in another cluster, so it may have the rows of %q already: import into a new table", req.GetTable(), run.GetFiles()[0].GetPath())
 		}
-		if !outcome.Present[i] && !t.takesImports() {
+		if !outcome.Present[i] && !t.state.TakesImports() {
 			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
 				"table %q has been written to, and imported rows would hide those writes: import into a new table", req.GetTable())
 		}
@@ -147,38 +122,17 @@ func madeByTamp(run *tampv1.Run) bool {
 	return slices.ContainsFunc(run.GetFiles(), func(f *tampv1.File) bool { return rules.NamedByTamp(f.GetPath()) })
 }
 
-// DroppedAfterExport is as in a tampv1.Table.
-func (t *tableState) DroppedAfterExport() bool { return t.dropped && t.wasHandedOver }
-
-// HasImportedFiles reports whether any of the table's live files was imported.
-func (im *Image) HasImportedFiles() bool {
-	if im.importedRuns == 0 {
-		return false
-	}
-	for run := range im.Runs {
-		for f := range run.EachFile() {
-			if f.Origin == imported {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// takesImports reports whether the table has never been written to.
-func (t *tableState) takesImports() bool { return t.lastPosition == Position(t.importedRuns) }
-
 // importsBeforeIngest is as in a wire.Ingest.
 func (c *Catalog) importsBeforeIngest(t *Table) uint64 {
 	if c.Level() < wire.Level4 {
 		return 0
 	}
-	return t.importedRuns
+	return t.state.ImportedRuns
 }
 
 // Releasable yields the unneeded objects that a table has now, until one may be another cluster's. The release of a later part would cover that.
 func (c *Catalog) Releasable(t *Table, partBytes int) iter.Seq[*tampv1.Unneeded] {
-	image, inDoubt := t.Image(), t.borrowed || c.mayHaveBorrowed(t)
+	image, inDoubt := t.Image(), t.state.Borrowed || c.mayHaveBorrowed(t)
 	return func(yield func(*tampv1.Unneeded) bool) {
 		for part := range image.Unneeded(partBytes) {
 			if inDoubt && slices.ContainsFunc(part.Paths, rules.NamedByTamp) || !yield(part) {
@@ -190,36 +144,36 @@ func (c *Catalog) Releasable(t *Table, partBytes int) iter.Seq[*tampv1.Unneeded]
 
 // mayHaveBorrowed reports whether a table may have imported another cluster's files with nothing to say so.
 func (c *Catalog) mayHaveBorrowed(t *Table) bool {
-	return !t.borrowingKnown && c.Backups().GetLast() >= OldHoldsFrom
+	return !t.state.BorrowingKnown && c.Backups().GetLast() >= OldHoldsFrom
 }
 
 // needsOfJudgedImport adds what overwritesFolded reads.
 func (c *Catalog) needsOfJudgedImport(req *tampv1.ImportRequest) {
 	c.needsOfImport(req)
-	if t := c.Table(req.GetTable()); t != nil && t.spec.GetDownsampling() != nil && t.NewestWins() {
+	if t := c.Table(req.GetTable()); t != nil && t.state.Spec.GetDownsampling() != nil && t.NewestWins() {
 		for _, run := range req.GetRuns() {
-			c.pager.Try(func() { t.runs.Touch(t.beforeImport(rules.CellOf(run))) })
+			c.pager.Try(func() { t.state.RunList.Touch(t.beforeImport(rules.CellOf(run))) })
 		}
 	}
 }
 
 // mayEndImport reports whether a request is part of the table's unfinished import, if there is one.
 func (t *Table) mayEndImport(req *tampv1.ImportRequest, present []bool) bool {
-	if t.importName == LostImport && slices.Contains(present, false) {
+	if t.state.ImportName == LostImport && slices.Contains(present, false) {
 		return true
 	}
-	return t.importName == "" || t.importName == req.GetName() || req.TakeOverVersion != nil && Version(req.GetTakeOverVersion()) == t.version
+	return t.state.ImportName == "" || t.state.ImportName == req.GetName() || req.TakeOverVersion != nil && Version(req.GetTakeOverVersion()) == t.state.Version
 }
 
 // overtook reports whether the table has imported runs since a request's caller looked at it.
 func (t *Table) overtook(req *tampv1.ImportRequest) bool {
-	return req.CheckedRuns != nil && req.GetCheckedRuns() != t.importedRuns
+	return req.CheckedRuns != nil && req.GetCheckedRuns() != t.state.ImportedRuns
 }
 
 // judgeImportDuringRestore allows only what a restore itself sends: a joining and the sequences of other producers, with no name.
 func (t *Table) judgeImportDuringRestore(req *tampv1.ImportRequest) *wire.Outcome {
-	isRestorer := func(s *tampv1.Sequence) bool { return s.GetProducer() == t.spec.GetRestoring() }
-	if t.Phase() == PhaseRestoring && (len(req.GetRuns()) > 0 || req.GetName() != "" || slices.ContainsFunc(req.GetSequences(), isRestorer)) {
+	isRestorer := func(s *tampv1.Sequence) bool { return s.GetProducer() == t.state.Spec.GetRestoring() }
+	if t.Phase() == table.PhaseRestoring && (len(req.GetRuns()) > 0 || req.GetName() != "" || slices.ContainsFunc(req.GetSequences(), isRestorer)) {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "table %q is still being restored, so it takes no import: import into a new table", req.GetTable())
 	}
 	return nil
@@ -228,14 +182,14 @@ func (t *Table) judgeImportDuringRestore(req *tampv1.ImportRequest) *wire.Outcom
 // judgeImportName keeps imports apart, so that the end of one never passes off a part of another as all of it.
 func (c *Catalog) judgeImportName(t *Table, req *tampv1.ImportRequest, present []bool) *wire.Outcome {
 	adds := slices.Contains(present, false) || slices.ContainsFunc(req.GetSequences(), func(s *tampv1.Sequence) bool {
-		return t.producers == nil || s.GetLast() > t.Sequence(s.GetProducer())
+		return t.state.ProducerMap == nil || s.GetLast() > t.Sequence(s.GetProducer())
 	})
 	onlyEnds := len(present)+len(req.GetSequences()) == 0 && !req.GetDryRun()
 	switch {
 	case !t.mayEndImport(req, present) && (adds || onlyEnds):
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
-			"table %q has an unfinished import of another name, %q: wait for its end, or repeat it if it was interrupted", req.GetTable(), t.importName)
-	case adds && t.overtook(req) && (t.importName == "" || t.importName != req.GetName()):
+			"table %q has an unfinished import of another name, %q: wait for its end, or repeat it if it was interrupted", req.GetTable(), t.state.ImportName)
+	case adds && t.overtook(req) && (t.state.ImportName == "" || t.state.ImportName != req.GetName()):
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "another import has added to table %q %s", req.GetTable(), CheckAgain)
 	case adds && req.GetMore() && req.GetName() == "":
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST,
@@ -245,7 +199,7 @@ func (c *Catalog) judgeImportName(t *Table, req *tampv1.ImportRequest, present [
 }
 
 func (c *Catalog) entryOf(t *Table, run *tampv1.Run) ledgerEntry {
-	return ledgerEntry{t.table, xxhash.Sum64String(rules.PackImported(run))}
+	return ledgerEntry{t.state.TableID, xxhash.Sum64String(rules.PackImported(run))}
 }
 
 // importRuns neither pauses nor blocks a table unless it adds something, so a delayed retry undoes no resume.
@@ -262,7 +216,7 @@ func (c *Catalog) importRuns(req *tampv1.ImportRequest) *wire.Outcome {
 		return outcome
 	}
 	c.touch(t)
-	c.setJoining(t, t.joiningAfterImport(req))
+	c.setJoining(t, t.state.JoiningAfterImport(req))
 	var fresh []*tampv1.Run
 	for i, run := range req.GetRuns() {
 		if !outcome.GetPresent()[i] {
@@ -274,52 +228,52 @@ func (c *Catalog) importRuns(req *tampv1.ImportRequest) *wire.Outcome {
 			}
 		}
 	}
-	if len(fresh) > 0 && !t.mergingPaused {
-		t.mergingPaused = true
-		t.revision++
+	if len(fresh) > 0 && !t.state.MergingPaused {
+		t.state.MergingPaused = true
+		t.state.Revision++
 		c.tableChanged(t)
 	}
 	raised := c.raiseSequences(t, req.GetSequences())
-	if !t.importing && c.Level() >= wire.Level4 {
-		t.importBegan = t.lastPosition
+	if !t.state.Importing && c.Level() >= wire.Level4 {
+		t.state.ImportBegan = t.state.LastPosition
 	}
-	if t.importing = req.GetMore() && (t.importing || len(fresh) > 0 || raised); t.importing {
+	if t.state.Importing = req.GetMore() && (t.state.Importing || len(fresh) > 0 || raised); t.state.Importing {
 		c.epoch++
-		t.importName = req.GetName()
+		t.state.ImportName = req.GetName()
 	} else {
-		t.importName, t.importBegan = "", 0
+		t.state.ImportName, t.state.ImportBegan = "", 0
 	}
-	if t.importedRuns == 0 && c.Level() >= wire.Level4 && c.mayHaveBorrowed(t) {
-		t.borrowingKnown = true
+	if t.state.ImportedRuns == 0 && c.Level() >= wire.Level4 && c.mayHaveBorrowed(t) {
+		t.state.BorrowingKnown = true
 	}
 	c.noteImportedFolder(t, fresh)
-	t.importedRuns += uint64(len(fresh))
-	t.changedElsewhere = t.changedElsewhere || c.Level() >= wire.Level4 && slices.ContainsFunc(fresh, madeByTamp)
-	nowLent := req.GetBorrowed() && t.importedRuns > 0 && c.Level() >= wire.Level4
-	t.borrowed = t.borrowed || nowLent || len(fresh) > 0 && (c.isClone() || rules.Borrows(req))
-	c.addRuns(t, rules.PackImported(fresh...), imported)
+	t.state.ImportedRuns += uint64(len(fresh))
+	t.state.ChangedElsewhere = t.state.ChangedElsewhere || c.Level() >= wire.Level4 && slices.ContainsFunc(fresh, madeByTamp)
+	nowLent := req.GetBorrowed() && t.state.ImportedRuns > 0 && c.Level() >= wire.Level4
+	t.state.Borrowed = t.state.Borrowed || nowLent || len(fresh) > 0 && (c.isClone() || rules.Borrows(req))
+	c.addRuns(t, rules.PackImported(fresh...), table.ImportedOrigin)
 	outcome.Table = t.Info()
 	return outcome
 }
 
 // checkImports is given the paths that are live or garbage.
 func (c *Catalog) checkImports(t *Table, known map[string]bool) error {
-	if files := t.unneeded.Measure().Files; files != t.unneeded.Totals().Files {
-		return fmt.Errorf("it has %d unneeded files, but counts %d", files, t.unneeded.Totals().Files)
+	if files := t.state.UnneededLog.Measure().Files; files != t.state.UnneededLog.Totals().Files {
+		return fmt.Errorf("it has %d unneeded files, but counts %d", files, t.state.UnneededLog.Totals().Files)
 	}
-	if c.withUnneeded.Contains(t.table) != (t.unneeded.Totals().Files > 0) {
+	if c.withUnneeded.Contains(t.state.TableID) != (t.state.UnneededLog.Totals().Files > 0) {
 		return errors.New("the index of tables with unneeded files is wrong about it")
 	}
-	for _, body := range t.unneeded.Packed {
+	for _, body := range t.state.UnneededLog.Packed {
 		for _, path := range garbage.Parse(body).Files {
 			if known[path] {
 				return fmt.Errorf("%s is unneeded, and also live or garbage", path)
 			}
 		}
 	}
-	for from, path := range t.known {
+	for from, path := range t.state.KnownFiles {
 		if from.Counter == 0 {
-			if e, _ := c.ledger.get(path); e.table != t.table {
+			if e, _ := c.ledger.get(path); e.table != t.state.TableID {
 				return fmt.Errorf("%s is imported, but the ledger gives it to table %d", path, e.table)
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -49,7 +50,7 @@ func TestAHugeReleaseOfUnneededObjectsTakesSeveralCommands(t *testing.T) {
 	c.finishTidying()
 	condemnAll(c.Catalog)
 	c.do(&wire.Command{Op: &wire.Command_Collected{Collected: collectedThrough(c.Catalog, files)}})
-	release := &tampv1.ReleaseUnneededRequest{Id: rules.MaxShards, Through: c.Table("t").unneeded.Last()}
+	release := &tampv1.ReleaseUnneededRequest{Id: rules.MaxShards, Through: c.Table("t").state.UnneededLog.Last()}
 	commands := 1
 	for c.do(&wire.Command{Op: &wire.Command_ReleaseUnneeded{ReleaseUnneeded: release}}).GetUnfinished() {
 		commands++
@@ -144,10 +145,10 @@ func BenchmarkSubmitAndCancel(b *testing.B) {
 	for _, runs := range []int{100, 1_000_000} {
 		b.Run(fmt.Sprint(runs, " runs"), func(b *testing.B) {
 			c := withImported(runs, oldRun)
-			inputs := make([]*tampv1.Run, defaultFanIn)
+			inputs := make([]*tampv1.Run, table.DefaultFanIn)
 			for n := 0; b.Loop(); n += 7919 {
 				for i := range inputs {
-					inputs[i] = oldRun(n%(runs-defaultFanIn) + i)
+					inputs[i] = oldRun(n%(runs-table.DefaultFanIn) + i)
 				}
 				c.cancel(c.waiting[JobID(submit(c, inputs...).GetJob())])
 			}

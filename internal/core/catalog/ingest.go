@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -14,7 +15,7 @@ func (c *Catalog) endLate(l *lease, reason string) *wire.Outcome {
 
 // closeIngests ends a table's open ingests.
 func (c *Catalog) closeIngests(t *Table) {
-	if c.leases.holders.byTable[t.table] == 0 {
+	if c.leases.holders.byTable[t.state.TableID] == 0 {
 		return
 	}
 	c.hiddenWork += c.OpenLeases() / leasesPerWork
@@ -36,8 +37,8 @@ func (c *Catalog) commitIngest(l *lease, req *wire.Result, from Origin, original
 			return c.refuseForGood(l, req, invalid("%s", reason))
 		}
 	}
-	if t.Phase() == PhaseRestoring && req.Producer != t.spec.GetRestoring() {
-		return c.refuseForGood(l, req, invalid("table %q is still being restored, and older rows would hide this write", t.spec.GetName()))
+	if t.Phase() == table.PhaseRestoring && req.Producer != t.state.Spec.GetRestoring() {
+		return c.refuseForGood(l, req, invalid("table %q is still being restored, and older rows would hide this write", t.state.Spec.GetName()))
 	}
 	if req.Drops != (wire.Drops{}) {
 		return invalid("an ingest has no inputs, so it can drop no rows")
@@ -59,7 +60,7 @@ func (c *Catalog) commitIngest(l *lease, req *wire.Result, from Origin, original
 	if fault := l.checkRefused(req); fault != nil {
 		return fault
 	}
-	if reason := t.noWrites(); reason != "" {
+	if reason := t.state.NoWrites(); reason != "" {
 		return c.endLate(l, reason)
 	}
 	// This is the last step that can fail, since it changes the table.
@@ -77,9 +78,9 @@ func (c *Catalog) commitIngest(l *lease, req *wire.Result, from Origin, original
 	if req.Rare.GetReplace() != nil {
 		if t.NewestWins() {
 			c.touch(t)
-			t.writesSum += hashOfReplacing
+			t.state.WritesSum += hashOfReplacing
 		}
-		t.runs.FlushAll() // The collector's view of the table must have these runs.
+		t.state.RunList.FlushAll() // The collector's view of the table must have these runs.
 	}
 	return nil
 }
@@ -94,58 +95,58 @@ func (c *Catalog) addRuns(t *Table, packed string, from Origin) {
 		if large := c.pager.LargeGets(); c.pager.Full() {
 			c.pager.Aside(func() {
 				c.addRun(t, run, from)
-				t.runs.FlushCell(t.home(run.Cell))
+				t.state.RunList.FlushCell(t.state.HomeCell(run.Cell))
 			})
 		} else if c.addRun(t, run, from); c.pager.LargeGets() != large {
-			t.runs.FlushCell(t.home(run.Cell))
+			t.state.RunList.FlushCell(t.state.HomeCell(run.Cell))
 		}
 		added++
 		if added%(4*bulkRuns) == 0 {
-			t.runs.FlushAll() // The next cells reuse these slabs, which are in the cache.
+			t.state.RunList.FlushAll() // The next cells reuse these slabs, which are in the cache.
 		}
 	}
 	if added >= bulkRuns {
-		t.runs.FlushAll()
+		t.state.RunList.FlushAll()
 	}
 }
 
 func (c *Catalog) addRun(t *Table, run *Run, from Origin) {
 	c.raiseVersion(t)
-	s := t.runs.SlabFor(&c.slabPool, uint64(t.table), t.home(run.Cell), t.NewestWins())
+	s := t.state.RunList.SlabFor(&c.slabPool, uint64(t.state.TableID), t.state.HomeCell(run.Cell), t.NewestWins())
 	cell, number := s.Next()
-	t.lastPosition++
-	t.lowestWindow = min(t.lowestWindow, cell.Window)
-	at := Place{Cell: cell, Position: t.lastPosition}
+	t.state.LastPosition++
+	t.state.LowestWindow = min(t.state.LowestWindow, cell.Window)
+	at := Place{Cell: cell, Position: t.state.LastPosition}
 	facts := Facts{
-		First: number, Last: number, Written: t.version,
-		ArrivedMs: c.ageMs, TombstoneMs: runstore.Never, Inherited: from == imported,
+		First: number, Last: number, Written: t.state.Version,
+		ArrivedMs: c.ageMs, TombstoneMs: runstore.Never, Inherited: from == table.ImportedOrigin,
 	}
 	// A result's files are packed just as a live run's are, when they all have its maker.
 	_, files := run.Open()
 	packedFiles := files.Rest()
-	var sum fileSum
+	var sum table.FileSum
 	var write writeHash
 	var f File
 	for files.More() {
 		files.Next(&f)
-		if sum.add(&f); t.NewestWins() {
+		if sum.Add(&f); t.NewestWins() {
 			write.add(&f)
 		}
 	}
-	t.summarize(&facts, &sum)
+	t.state.SumFiles(&facts, &sum)
 	c.buf = runstore.AppendHead(c.buf[:0], at, run.Bytes, runstore.Maker{Origin: from}, &facts)
 	pairs, overlaidRows := s.Add(c.buf, packedFiles, at.Position, run.Bytes, &facts)
 
 	// This is setSize without its copies, which stall the processor just after the fields are written.
-	t.size.add(run, &facts)
-	t.size.overlaidRows += overlaidRows
-	t.pairs += pairs
+	t.state.Size.Add(run, &facts)
+	t.state.Size.OverlaidRows += overlaidRows
+	t.state.Pairs += pairs
 	c.gauges.files += int64(facts.Files)
 	c.gauges.pairs += pairs
 	c.totals.IngestedBytes += run.Bytes
-	t.ingestedBytes += run.Bytes
+	t.state.IngestedBytes += run.Bytes
 	if t.NewestWins() {
-		t.writesSum += write.of(run)
+		t.state.WritesSum += write.of(run)
 	}
 	t.history.record(t, at.Span())
 	c.observer.Ingested(t, at, run.Bytes, facts)

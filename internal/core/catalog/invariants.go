@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/pager"
 	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/core/table"
 )
 
 // Check verifies every invariant from scratch. It reads the whole state, so it is for tests.
@@ -25,17 +26,17 @@ func (c *Catalog) check() error {
 	var sum gauges
 	for t := range c.TablesAfter(0) {
 		if err := c.checkTable(t); err != nil {
-			return fmt.Errorf("table %d: %w", t.table, err)
+			return fmt.Errorf("table %d: %w", t.state.TableID, err)
 		}
-		sum.files += int64(t.size.files)
-		sum.pairs += t.pairs
-		sum.garbage += int64(t.garbage.Totals().Files)
-		sum.held += int64(t.garbage.Totals().HeldFiles)
-		for range t.keptFiles {
+		sum.files += int64(t.state.Size.Files)
+		sum.pairs += t.state.Pairs
+		sum.garbage += int64(t.state.Garbage.Totals().Files)
+		sum.held += int64(t.state.Garbage.Totals().HeldFiles)
+		for range t.state.EachKeptFile {
 			sum.kept++
 		}
-		sum.jobs += t.jobs
-		sum.quarantined += t.quarantined
+		sum.jobs += t.state.JobCount
+		sum.quarantined += t.state.QuarantinedCount
 	}
 	if sum != c.gauges {
 		return fmt.Errorf("the tables add up to %+v, not %+v", sum, c.gauges)
@@ -52,44 +53,44 @@ func (c *Catalog) check() error {
 }
 
 func (c *Catalog) checkTable(t *Table) error {
-	if err := cmp.Or(t.checkOrder(), t.runs.Verify(), c.checkDeletions(t)); err != nil {
+	if err := cmp.Or(t.state.CheckOrder(), t.state.RunList.Verify(), c.checkDeletions(t)); err != nil {
 		return err
 	}
 	if c.breaksSeal(t) {
 		return errors.New("it has changed without being touched first")
 	}
-	if size, pairs := t.measure(); size != t.size || pairs != t.pairs {
-		return fmt.Errorf("it holds %+v in %d pairs, but counts %+v in %d", size, pairs, t.size, t.pairs)
+	if size, pairs := t.state.Measure(); size != t.state.Size || pairs != t.state.Pairs {
+		return fmt.Errorf("it holds %+v in %d pairs, but counts %+v in %d", size, pairs, t.state.Size, t.state.Pairs)
 	}
-	if totals := t.garbage.Measure(); totals != t.garbage.Totals() {
-		return fmt.Errorf("its garbage is %+v, but counts as %+v", totals, t.garbage.Totals())
+	if totals := t.state.Garbage.Measure(); totals != t.state.Garbage.Totals() {
+		return fmt.Errorf("its garbage is %+v, but counts as %+v", totals, t.state.Garbage.Totals())
 	}
-	if head, ok := t.garbageHead(); ok {
+	if head, ok := t.state.GarbageHead(); ok {
 		_, due := c.dueGarbage.Get(head)
 		if _, blocked := c.blockedGarbage.Get(head); due == blocked || blocked && !t.garbageBlocked() {
 			return fmt.Errorf("its garbage is indexed as due (%v) and as blocked (%v)", due, blocked)
 		}
 	}
-	if indexed := c.retaining.Contains(t.table); indexed != (t.retention != nil) {
-		return fmt.Errorf("its retention is %v, but being indexed is %v", t.retention, indexed)
+	if indexed := c.retaining.Contains(t.state.TableID); indexed != (t.state.Retention != nil) {
+		return fmt.Errorf("its retention is %v, but being indexed is %v", t.state.Retention, indexed)
 	}
 	if err := c.checkKept(t); err != nil {
 		return err
 	}
 	for run := range t.Runs {
-		if run.Window < t.lowestWindow && !t.Tidying() {
-			return fmt.Errorf("the run at %v is below the lowest window, %d", run.Place, t.lowestWindow)
+		if run.Window < t.state.LowestWindow && !t.Tidying() {
+			return fmt.Errorf("the run at %v is below the lowest window, %d", run.Place, t.state.LowestWindow)
 		}
-		if t.retention != nil && run.Window < t.cutoff() {
-			return fmt.Errorf("the run at %v is below the cutoff, %d", run.Place, t.cutoff())
+		if t.state.Retention != nil && run.Window < t.state.Cutoff() {
+			return fmt.Errorf("the run at %v is below the cutoff, %d", run.Place, t.state.Cutoff())
 		}
-		if home := t.home(run.Cell); home != run.Cell {
+		if home := t.state.HomeCell(run.Cell); home != run.Cell {
 			return fmt.Errorf("the run at %v belongs in the joined cell %v", run.Place, home)
 		}
 	}
 	seen := map[string]bool{}
-	for from, name := range t.known {
-		path := t.path(from, name)
+	for from, name := range t.state.KnownFiles {
+		path := t.state.Path(from, name)
 		if seen[path] {
 			return fmt.Errorf("%s is live or garbage twice", path)
 		}
@@ -99,10 +100,10 @@ func (c *Catalog) checkTable(t *Table) error {
 		return err
 	}
 	jobs := jobsOf(t)
-	if int64(len(jobs)) != t.jobs {
-		return fmt.Errorf("it has %d jobs, but counts %d", len(jobs), t.jobs)
+	if int64(len(jobs)) != t.state.JobCount {
+		return fmt.Errorf("it has %d jobs, but counts %d", len(jobs), t.state.JobCount)
 	}
-	if err := t.checkRuns(); err != nil {
+	if err := checkRunsOf(&t.state); err != nil {
 		return err
 	}
 	held := 0
@@ -115,7 +116,7 @@ func (c *Catalog) checkTable(t *Table) error {
 	for _, j := range jobs {
 		var live strings.Builder
 		for _, s := range j.spans {
-			for _, run := range t.runs.Around(s, 0, nil) {
+			for _, run := range t.state.RunList.Around(s, 0, nil) {
 				if j.merge == nil {
 					live.WriteString(run.Record)
 					held++
@@ -143,16 +144,16 @@ func (c *Catalog) checkTable(t *Table) error {
 	return nil
 }
 
-// checkRuns verifies that each run's files are key-disjoint and match its facts, and that a cell's numbers rise.
+// checkRunsOf verifies that each run's files are key-disjoint and match its facts, and that a cell's numbers rise.
 // Only the runs that a join has stacked share one, which is 0.
-func (t *tableState) checkRuns() error {
+func checkRunsOf(t *table.State) error {
 	var previous Run
 	for run := range t.Runs {
 		facts, sum := run.Facts(), sumRuns(run.Record)
-		if facts.Rows != sum.rows || facts.Files != sum.files || (t.NewestWins() && facts.Tombstones != sum.tombstones) {
+		if facts.Rows != sum.Rows || facts.Files != sum.Files || (t.NewestWins() && facts.Tombstones != sum.tombstones) {
 			return fmt.Errorf("the run at %v has the facts %+v, and holds %+v", run.Place, facts, sum)
 		}
-		if previous.Record != "" && previous.Cell == run.Cell && previous.Facts().Last >= max(facts.First, flagBits(t.IsJoined(run.Cell))) {
+		if previous.Record != "" && previous.Cell == run.Cell && previous.Facts().Last >= max(facts.First, table.FlagBits(t.IsJoined(run.Cell))) {
 			return fmt.Errorf("the run at %v starts at number %d, which an older run has", run.Place, facts.First)
 		}
 		files := run.AppendFiles(nil)
@@ -172,24 +173,13 @@ func (m *Merge) check() error {
 	for _, j := range m.jobs {
 		for run := range runstore.Each(j.inputs) {
 			for f := range run.EachFile() {
-				path := m.Table.path(f.Origin, f.Name)
+				path := m.Table.state.Path(f.Origin, f.Name)
 				if taken[path] {
 					return fmt.Errorf("%s is in two of its jobs", path)
 				}
 				taken[path] = true
 			}
 		}
-	}
-	return nil
-}
-
-func (t *tableState) checkOrder() error {
-	previous := firstPlace
-	for run := range t.runs.Stored(firstPlace) {
-		if !previous.Less(run.Place) || run.Position == 0 || run.Position > t.lastPosition {
-			return fmt.Errorf("the run at %v follows that at %v, with last position %d", run.Place, previous, t.lastPosition)
-		}
-		previous = run.Place
 	}
 	return nil
 }

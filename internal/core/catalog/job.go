@@ -10,6 +10,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/intact"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -42,7 +43,7 @@ type Job struct {
 	// Room for what an ordinary job points to, so that it is one allocation, which can be prefetched whole.
 	ownLease     lease
 	ownSpan      [1]Span
-	ownPositions [defaultFanIn]Position
+	ownPositions [table.DefaultFanIn]Position
 }
 
 func init() {
@@ -72,7 +73,7 @@ func (j *Job) MayDropTombstones() bool { return j.mayDropTombstones }
 
 // Indivisible reports whether the job cannot be split: it is one run or, in a merge, one file.
 func (j *Job) Indivisible() bool {
-	return len(j.positions) == 1 && (j.merge == nil || sumRuns(j.inputs).files == 1)
+	return len(j.positions) == 1 && (j.merge == nil || sumRuns(j.inputs).Files == 1)
 }
 
 // output returns the place of the run that the job's outputs become, or join.
@@ -106,16 +107,16 @@ func (c *Catalog) Attempt(counter uint64) (j *Job, ranMs int64) {
 
 // spec returns the table's spec as the job's next attempt should see it.
 func (j *Job) spec() *tampv1.TableSpec {
-	target := j.Table.spec.GetPolicy().GetTargetFileBytes()
+	target := j.Table.state.Spec.GetPolicy().GetTargetFileBytes()
 	switch widenings := j.Trouble.GetOversized(); {
 	case widenings > 0:
 		target = min(target, 1<<40) << (widenBits * widenings)
 	case j.part.GetPosition() != 0 && !j.HasCutKeys():
-		target = PieceBytes(j.Table.spec.GetPolicy(), j.merge.saved.GetPartBytes())
+		target = PieceBytes(j.Table.state.Spec.GetPolicy(), j.merge.saved.GetPartBytes())
 	default:
-		return j.Table.spec
+		return j.Table.state.Spec
 	}
-	spec := clone(j.Table.spec)
+	spec := table.CloneMessage(j.Table.state.Spec)
 	spec.Policy.TargetFileBytes = target
 	return spec
 }
@@ -168,11 +169,11 @@ func (c *Catalog) grant(owner uint64, g *wire.Grant) *wire.Outcome {
 		}
 		delete(c.waiting, j.ID)
 		j.fixTerms()
-	case t.cached.ownPlanner, g.GetCapability() != t.NeededOfWorkers():
+	case t.state.CachedSpec.OwnPlanner, g.GetCapability() != t.NeededOfWorkers():
 	case g.GetRound() != nil:
 		j = c.grantFirstPart(t, cell, g)
 	default:
-		j = c.reserve(t, c.lastJob+1, cell, wire.AppendConverted(make([]Position, 0, 4*defaultFanIn), g.GetPositions()))
+		j = c.reserve(t, c.lastJob+1, cell, wire.AppendConverted(make([]Position, 0, 4*table.DefaultFanIn), g.GetPositions()))
 	}
 	if j == nil {
 		return NoJob()
@@ -191,8 +192,8 @@ func (c *Catalog) reserve(t *Table, id JobID, cell Cell, positions []Position) *
 		return nil
 	}
 	s := Span{Cell: cell, First: positions[0], Last: positions[len(positions)-1]}
-	t.runs.Check(s)
-	runs := t.runs.Around(s, 1, c.runs)
+	t.state.RunList.Check(s)
+	runs := t.state.RunList.Around(s, 1, c.runs)
 	c.runs = runs
 	// The inputs lie in these parts of runs.
 	type part struct{ first, end int }
@@ -264,14 +265,14 @@ func (c *Catalog) endJob(j *Job) {
 
 func (c *Catalog) countJob(j *Job, n int64) {
 	c.touch(j.Table)
-	j.Table.jobs += n
+	j.Table.state.JobCount += n
 	c.gauges.jobs += n
 	if j.Trouble != nil {
 		c.countTroubled(j, n)
 	}
 	if j.Trouble.GetQuarantined() {
 		j.Table.quarantinedRuns.Set(j.positions[0], n > 0)
-		j.Table.quarantined += n
+		j.Table.state.QuarantinedCount += n
 		c.gauges.quarantined += n
 	}
 	if j.Trouble.GetSuspected() {
@@ -330,7 +331,7 @@ func (c *Catalog) cancelIn(t *Table, match func(Span) bool) {
 }
 
 func (c *Catalog) reportFreed(t *Table, s Span) {
-	c.runs = t.runs.Around(s, 1, c.runs)
+	c.runs = t.state.RunList.Around(s, 1, c.runs)
 	c.observer.Freed(t, s, c.runs)
 }
 
@@ -347,7 +348,7 @@ func (c *Catalog) allJobs() []*Job { return slices.SortedFunc(c.eachJob, byJobID
 // status describes the job as it is now. The function that it returns adds the inputs, on any goroutine.
 func (j *Job) status() func() *tampv1.JobStatus {
 	s := &tampv1.JobStatus{
-		Table: j.Table.spec.GetName(), State: tampv1.JobState_JOB_STATE_WAITING,
+		Table: j.Table.state.Spec.GetName(), State: tampv1.JobState_JOB_STATE_WAITING,
 		Job:    &tampv1.Job{Id: uint64(j.ID), Attempt: j.attempts, MayDropTombstones: j.mayDropTombstones, CutKeys: j.part.GetCutKeys(), Merge: uint64(j.merge.ID())},
 		Worker: j.worker, Build: j.build, Failures: j.Trouble.GetFailures(), LastFailure: j.Trouble.GetReason(),
 	}
@@ -365,7 +366,7 @@ func (j *Job) status() func() *tampv1.JobStatus {
 	if blames := j.Trouble.GetBlames(); len(blames) > 0 {
 		s.BadPath = blames[len(blames)-1].GetPath()
 	}
-	inputs, root, table := j.inputs, j.Table.root, j.Table.table
+	inputs, root, table := j.inputs, j.Table.state.Root, j.Table.state.TableID
 	return func() *tampv1.JobStatus {
 		s.Job.Inputs = Unpack(inputs, root, table)
 		return s

@@ -99,7 +99,7 @@ func withPrefix(jobs iter.Seq[*Job], prefix string) iter.Seq[*Job] {
 	}
 	return func(yield func(*Job) bool) {
 		for j := range jobs {
-			if strings.HasPrefix(j.Table.spec.GetName(), prefix) && !yield(j) {
+			if strings.HasPrefix(j.Table.state.Spec.GetName(), prefix) && !yield(j) {
 				return
 			}
 		}

@@ -13,6 +13,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/table"
+	"github.com/quarrystone/tamp/internal/core/view/collect"
+	"github.com/quarrystone/tamp/internal/core/view/listing"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -26,7 +29,7 @@ func joiningOf(lengths ...int64) *tampv1.Joining {
 }
 
 func alterCommand(t *Table, req *tampv1.AlterTableRequest) *wire.Command {
-	req.Table, req.Id, req.Revision = t.spec.GetName(), uint64(t.table), t.revision
+	req.Table, req.Id, req.Revision = t.state.Spec.GetName(), uint64(t.state.TableID), t.state.Revision
 	return &wire.Command{Op: &wire.Command_AlterTable{AlterTable: req}}
 }
 
@@ -34,11 +37,11 @@ func alterCommand(t *Table, req *tampv1.AlterTableRequest) *wire.Command {
 func (s *scrambler) joinCommand(t *Table) *wire.Command {
 	now := s.c.TimeMs() / 6000
 	switch n := s.IntN(100); {
-	case t.joining == nil && t.size.runs == 0:
+	case t.state.Joining == nil && t.state.Size.Runs == 0:
 		return alterCommand(t, &tampv1.AlterTableRequest{Joining: joiningOf(2, 8)})
 	case n < 1:
 		return alterCommand(t, &tampv1.AlterTableRequest{Retention: &tampv1.Retention{Seconds: 1, Cutoff: s.Int64N(4)}})
-	case n < 10 && t.retention != nil:
+	case n < 10 && t.state.Retention != nil:
 		return alterCommand(t, &tampv1.AlterTableRequest{Retention: &tampv1.Retention{}})
 	case n < 30:
 		return t.Image().NextJoin(now)
@@ -70,9 +73,9 @@ func TestAColdFollowerJoinsAlikeAndNeverWaits(t *testing.T) {
 			}
 			r.restart()
 			r.must(r.Check())
-			for table := range s.c.TablesAfter(0) {
-				for run := range table.Runs {
-					stacked += int(flagBits(run.Facts().Stacked))
+			for tbl := range s.c.TablesAfter(0) {
+				for run := range tbl.Runs {
+					stacked += int(table.FlagBits(run.Facts().Stacked))
 				}
 			}
 		}
@@ -85,7 +88,7 @@ func TestAColdFollowerJoinsAlikeAndNeverWaits(t *testing.T) {
 // A mirror keeps a listing current, as the API says to.
 type mirror struct {
 	filter *tampv1.ListFilesRequest
-	cursor Cursor
+	cursor table.Cursor
 	runs   []*tampv1.Run
 }
 
@@ -95,7 +98,7 @@ func (m *mirror) update(c *Catalog, t *Table) {
 		m.runs = nil
 	}
 	var added []*tampv1.Run
-	u.Changes(m.filter, func(s *tampv1.Span) bool {
+	listing.Changes(u, m.filter, func(s *tampv1.Span) bool {
 		m.runs = slices.DeleteFunc(m.runs, func(run *tampv1.Run) bool {
 			return run.Partition == s.Partition && run.Window == s.Window && s.First <= run.Position && run.Position <= s.Last
 		})
@@ -114,7 +117,7 @@ func (m *mirror) check(t *testing.T, c *Catalog, table *Table) {
 	t.Helper()
 	m.update(c, table)
 	var want []*tampv1.Run
-	table.Image().List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
+	listing.Runs(table.Image(), &tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
 		if run.LastWindow() >= m.filter.GetMinWindow() && run.Window <= m.filter.GetMaxWindow() {
 			want = append(want, run)
 		}
@@ -134,19 +137,19 @@ func TestFollowersAndTheCollectorFindRunsThatWereJoined(t *testing.T) {
 		m := &mirror{filter: &tampv1.ListFilesRequest{MinWindow: &first, MaxWindow: new(first + s.Int64N(6))}}
 		for i := range 500 {
 			s.next()
-			table := s.c.Table([]string{"newest", "appended"}[seed%2])
-			if table == nil || s.IntN(5) > 0 {
+			tbl := s.c.Table([]string{"newest", "appended"}[seed%2])
+			if tbl == nil || s.IntN(5) > 0 {
 				continue
 			}
-			m.check(t, s.c, table)
-			g, live := s.c.garbageOf(table), map[Origin]int{}
-			for run := range table.Runs {
+			m.check(t, s.c, tbl)
+			g, live := collect.OpenGarbage([]*table.GarbageFacts{s.c.garbageOf(tbl)})[0], map[Origin]int{}
+			for run := range tbl.Runs {
 				for f := range run.EachFile() {
 					live[f.Origin]++
 				}
 			}
-			for record := range table.garbage.All {
-				if got := len(g.removal(0, record).Outputs); record.By.Exists() && got != live[record.By.From] {
+			for record := range tbl.state.Garbage.All {
+				if got := len(g.Removal(0, record).Outputs); record.By.Exists() && got != live[record.By.From] {
 					t.Fatalf("seed %d, entry %d: a removal waits for %d outputs, and %d are live", seed, i, got, live[record.By.From])
 				}
 			}
@@ -175,7 +178,7 @@ func TestAJoinHasAWayBackToTheStartOfItsEpoch(t *testing.T) {
 	}
 }
 
-const someWeek = 2975 * 7 * daySeconds
+const someWeek = 2975 * 7 * table.DaySeconds
 
 // withCells returns a catalog whose table t has so many runs, and joins to some lengths.
 func withCells(t testing.TB, runs int, cell func(int) Cell, lengths ...int64) (*Catalog, *Table) {
@@ -191,14 +194,14 @@ func withCells(t testing.TB, runs int, cell func(int) Cell, lengths ...int64) (*
 func TestAPassThroughManyPartitionsTakesSmallStepsAndIsRightAfterEach(t *testing.T) {
 	t.Parallel()
 	const partitions, hours = 200, 48
-	c, table := withCells(t, partitions*hours, func(i int) Cell {
-		return Cell{Partition: fmt.Sprint("p", i%partitions), Window: someWeek + int64(i/partitions)*hourSeconds}
-	}, daySeconds)
-	m := &mirror{filter: &tampv1.ListFilesRequest{MinWindow: new(int64(someWeek + 5*hourSeconds)), MaxWindow: new(int64(someWeek + 30*hourSeconds))}}
+	c, tbl := withCells(t, partitions*hours, func(i int) Cell {
+		return Cell{Partition: fmt.Sprint("p", i%partitions), Window: someWeek + int64(i/partitions)*table.HourSeconds}
+	}, table.DaySeconds)
+	m := &mirror{filter: &tampv1.ListFilesRequest{MinWindow: new(int64(someWeek + 5*table.HourSeconds)), MaxWindow: new(int64(someWeek + 30*table.HourSeconds))}}
 	steps := 0
 	for ; ; steps++ {
-		m.check(t, c, table)
-		next := table.Image().NextJoin(someWeek + daySeconds)
+		m.check(t, c, tbl)
+		next := tbl.Image().NextJoin(someWeek + table.DaySeconds)
 		if next == nil {
 			break
 		}
@@ -207,24 +210,24 @@ func TestAPassThroughManyPartitionsTakesSmallStepsAndIsRightAfterEach(t *testing
 			t.Fatal("a step that was sent again changed something")
 		}
 	}
-	if cells := table.scanCells(&tampv1.Cells{}, 1e6, 1e6).versions; steps < 10 || steps > 30 || len(cells) != partitions*25 {
+	if cells := tbl.scanCells(&tampv1.Cells{}, 1e6, 1e6).versions; steps < 10 || steps > 30 || len(cells) != partitions*25 {
 		t.Errorf("%d steps left %d cells", steps, len(cells))
 	}
 }
 
 func TestACellThatWouldHaveTooManyRunsWaitsAndHoldsUpNoShorterStep(t *testing.T) {
 	t.Parallel()
-	c, table := withCells(t, maxJoinedRuns+1, func(i int) Cell { return Cell{Window: someWeek + int64(i)} }, hourSeconds, daySeconds)
+	c, tbl := withCells(t, table.MaxJoinedRuns+1, func(i int) Cell { return Cell{Window: someWeek + int64(i)} }, table.HourSeconds, table.DaySeconds)
 	joinAll := func() string {
-		for next := table.Image().NextJoin(someWeek + daySeconds); next != nil; next = table.Image().NextJoin(someWeek + daySeconds) {
+		for next := tbl.Image().NextJoin(someWeek + table.DaySeconds); next != nil; next = tbl.Image().NextJoin(someWeek + table.DaySeconds) {
 			applyOne(c, next)
 		}
-		return fmt.Sprint(len(table.scanCells(&tampv1.Cells{}, 1e6, 1e6).versions), table.joining.Joined[1].Crowded)
+		return fmt.Sprint(len(tbl.scanCells(&tampv1.Cells{}, 1e6, 1e6).versions), tbl.state.Joining.Joined[1].Crowded)
 	}
 	if got := joinAll(); got != "5 true" {
 		t.Fatalf("the cells, and whether the day is crowded: %s", got)
 	}
-	applyOne(c, alterCommand(table, &tampv1.AlterTableRequest{Remove: &tampv1.FileRemoval{Path: "old/0", Force: true}}))
+	applyOne(c, alterCommand(tbl, &tampv1.AlterTableRequest{Remove: &tampv1.FileRemoval{Path: "old/0", Force: true}}))
 	if got := joinAll(); got != "1 false" {
 		t.Fatalf("with one run less: %s", got)
 	}
@@ -232,10 +235,10 @@ func TestACellThatWouldHaveTooManyRunsWaitsAndHoldsUpNoShorterStep(t *testing.T)
 
 func TestAListingThatCutsAJoinedCellIsOnlyForAReaderThatFiltersRows(t *testing.T) {
 	t.Parallel()
-	c, table := withCells(t, 48, func(i int) Cell { return Cell{Window: someWeek + int64(i)*hourSeconds} }, daySeconds)
-	applyOne(c, table.Image().NextJoin(someWeek+daySeconds))
+	c, tbl := withCells(t, 48, func(i int) Cell { return Cell{Window: someWeek + int64(i)*table.HourSeconds} }, table.DaySeconds)
+	applyOne(c, tbl.Image().NextJoin(someWeek+table.DaySeconds))
 	hours := func(first, last float64, filters bool) *tampv1.ListFilesRequest {
-		return &tampv1.ListFilesRequest{MinWindow: new(someWeek + int64(first*hourSeconds)), MaxWindow: new(someWeek + int64(last*hourSeconds)), FiltersRows: filters}
+		return &tampv1.ListFilesRequest{MinWindow: new(someWeek + int64(first*table.HourSeconds)), MaxWindow: new(someWeek + int64(last*table.HourSeconds)), FiltersRows: filters}
 	}
 	const cut, inside = "are joined in one cell", "is inside the window"
 	cases := []struct {
@@ -255,13 +258,16 @@ func TestAListingThatCutsAJoinedCellIsOnlyForAReaderThatFiltersRows(t *testing.T
 		{&tampv1.ListFilesRequest{Sequences: true}, "upgrade", "upgrade"},
 		{&tampv1.ListFilesRequest{Sequences: true, CopiesJoining: true}, "", ""},
 	}
-	for _, tied := range []int64{0, hourSeconds} {
+	for _, tied := range []int64{0, table.HourSeconds} {
 		for _, each := range cases {
-			image, want := withOldDefaults(table.Image()), each.untied
-			if image.cached.windowSeconds = tied; tied != 0 {
+			state := tbl.state
+			state.SetSpec(withOldDefaults(tbl).Spec())
+			state.CachedSpec.WindowSeconds = tied
+			image, want := state.ImageWith(tbl.state.RunList.Frozen()), each.untied
+			if tied != 0 {
 				want = each.tied
 			}
-			if _, err := image.JudgeListing(each.filter); (err == nil) != (want == "") || !strings.Contains(fmt.Sprint(err), want) {
+			if _, err := listing.Judge(image, each.filter); (err == nil) != (want == "") || !strings.Contains(fmt.Sprint(err), want) {
 				t.Errorf("with tied windows of %d s, %v gets %v, and should get %q", tied, each.filter, err, want)
 			}
 		}
@@ -270,9 +276,9 @@ func TestAListingThatCutsAJoinedCellIsOnlyForAReaderThatFiltersRows(t *testing.T
 
 func TestJoinedDaysAreNotTakenForTheLengthOfLaterWindows(t *testing.T) {
 	t.Parallel()
-	c, table := withCells(t, 25, func(i int) Cell { return Cell{Window: someWeek + int64(i)*hourSeconds} }, daySeconds)
-	applyOne(c, table.Image().NextJoin(someWeek+daySeconds))
-	if _, err := withOldDefaults(table.Image()).JudgeListing(&tampv1.ListFilesRequest{MinWindow: new(int64(someWeek + 25*hourSeconds))}); err != nil {
+	c, tbl := withCells(t, 25, func(i int) Cell { return Cell{Window: someWeek + int64(i)*table.HourSeconds} }, table.DaySeconds)
+	applyOne(c, tbl.Image().NextJoin(someWeek+table.DaySeconds))
+	if _, err := listing.Judge(withOldDefaults(tbl), &tampv1.ListFilesRequest{MinWindow: new(int64(someWeek + 25*table.HourSeconds))}); err != nil {
 		t.Error(err)
 	}
 }
@@ -282,7 +288,7 @@ func TestASalvagedIngestAndAClonesWriteGoToTheJoinedCell(t *testing.T) {
 	write := func(c *Catalog) {
 		lease := applyOne(c, &wire.Command{Op: &wire.Command_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: "t"}}})
 		file := &tampv1.File{Path: rules.Prefix(lease.Root, TableID(lease.TableId), lease.Lease.Token) + "0", Bytes: 1, Rows: 1}
-		commit := &tampv1.CommitRequest{Token: lease.Lease.Token, Runs: []*tampv1.Run{{Window: someWeek + hourSeconds, Files: []*tampv1.File{file}}}}
+		commit := &tampv1.CommitRequest{Token: lease.Lease.Token, Runs: []*tampv1.Run{{Window: someWeek + table.HourSeconds, Files: []*tampv1.File{file}}}}
 		c.Apply(&wire.Entry{Commands: []*wire.Command{{Op: &wire.Command_Result{Result: rules.ResultOf(commit)}}}})
 	}
 	wantRuns := func(c *Catalog, n int) {
@@ -296,8 +302,8 @@ func TestASalvagedIngestAndAClonesWriteGoToTheJoinedCell(t *testing.T) {
 	head := loser.fork(t)
 	write(loser.Catalog)
 	head.do(head.coldStart(2))
-	head.do(alterCommand(head.Table("t"), &tampv1.AlterTableRequest{Joining: joiningOf(daySeconds)}))
-	head.do(head.Table("t").Image().NextJoin(someWeek + daySeconds))
+	head.do(alterCommand(head.Table("t"), &tampv1.AlterTableRequest{Joining: joiningOf(table.DaySeconds)}))
+	head.do(head.Table("t").Image().NextJoin(someWeek + table.DaySeconds))
 	head.inheritLost(loser.Catalog)
 	list := salvage.get(head.Catalog).Lists[0]
 	step := &wire.SalvageStep{Kind: wire.SalvageStep_KIND_BEGIN, List: list.Number, Id: list.Ingests[0].Id, Terms: head.termsOf(list)}
@@ -322,12 +328,12 @@ func BenchmarkJoin(b *testing.B) {
 		b.Run(fmt.Sprint(partitions), func(b *testing.B) {
 			var all, longest time.Duration
 			for b.Loop() {
-				c, table := withCells(b, partitions*240, func(i int) Cell {
-					return Cell{Partition: fmt.Sprint("p", i/240), Window: someWeek + int64(i%240)*hourSeconds}
-				}, daySeconds)
-				table.runs.FlushAll()
+				c, tbl := withCells(b, partitions*240, func(i int) Cell {
+					return Cell{Partition: fmt.Sprint("p", i/240), Window: someWeek + int64(i%240)*table.HourSeconds}
+				}, table.DaySeconds)
+				tbl.state.RunList.FlushAll()
 				runtime.GC()
-				for next := table.Image().NextJoin(someWeek + daySeconds); next != nil; next = table.Image().NextJoin(someWeek + daySeconds) {
+				for next := tbl.Image().NextJoin(someWeek + table.DaySeconds); next != nil; next = tbl.Image().NextJoin(someWeek + table.DaySeconds) {
 					start := time.Now()
 					applyOne(c, next)
 					all, longest = all+time.Since(start), max(longest, time.Since(start))

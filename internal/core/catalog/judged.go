@@ -37,7 +37,7 @@ func (m *Merge) TestsPerFile() int {
 }
 
 func (m *Merge) testsOfDeletions() (tests int) {
-	for _, d := range m.Table.deletionsIn(m.Span().Cell, m.Table.deletions.GetLast()) {
+	for _, d := range m.Table.state.DeletionsIn(m.Span().Cell, m.Table.state.Deletions.GetLast()) {
 		tests += partsOf(d.Filter.GetCondition())
 	}
 	return tests

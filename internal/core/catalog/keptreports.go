@@ -3,6 +3,7 @@ package catalog
 import (
 	"slices"
 
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -19,7 +20,7 @@ func (c *Catalog) keptTakeover(req *wire.Takeover) *wire.KeptTakeover {
 	if req.GetReport() == nil {
 		return nil
 	}
-	kept := clone(req.GetReport())
+	kept := table.CloneMessage(req.GetReport())
 	kept.TimeMs = c.timeMs
 	return kept
 }

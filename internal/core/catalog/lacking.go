@@ -2,11 +2,10 @@ package catalog
 
 import (
 	"slices"
-	"sort"
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -41,7 +40,7 @@ func (c *Catalog) setGivenUpFiles(step *wire.RecoveryStep) *wire.Outcome {
 	if step.GetTenure() != c.chain.GetTenure() || step.GetGivenUp().GetRevision() != c.GivenUpFiles().GetRevision()+1 {
 		return c.disturbed()
 	}
-	givenUpFiles.set(c, clone(step.GetGivenUp()))
+	givenUpFiles.set(c, table.CloneMessage(step.GetGivenUp()))
 	return nil
 }
 
@@ -91,60 +90,4 @@ func (c *Catalog) markLacking(step *wire.BackupStep) {
 // LacksFiles reports whether a complete backup in the register names files that were given up.
 func LacksFiles(h *wire.BackupHold) bool {
 	return slices.ContainsFunc(h.GetParts(), (*wire.TagLink).GetLacksFiles)
-}
-
-// KeptSizes yields the path and the size of each file that has left the table, and that a backup names.
-func (im *Image) KeptSizes(yield func(string, uint64) bool) {
-	for k := range im.kept.all {
-		for path, bytes := range im.sizesOf(k) {
-			if !yield(path, bytes) {
-				return
-			}
-		}
-	}
-}
-
-func (im *Image) sizesOf(k keptRuns) func(func(string, uint64) bool) {
-	return func(yield func(string, uint64) bool) {
-		_, packed := k.parse()
-		for run := range runstore.Each(packed) {
-			for f := range run.EachFile() {
-				if !yield(im.path(f.Origin, f.Name), f.Bytes) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// TagsNaming returns the numbers of the tags that name any of the chosen files of a table. The tags must be of the same moment as the image.
-func (im *Image) TagsNaming(tags *wire.Backups, chosen func(path string, bytes uint64) bool) (numbers []uint64) {
-	holds := (&backups{Backups: tags}).inForce()
-	// A later tag names every live file that an earlier one does, so it is enough to find the first that names any.
-	first := len(holds)
-	for run := range im.Runs {
-		for f := range run.EachFile() {
-			if chosen(im.path(f.Origin, f.Name), f.Bytes) {
-				first = sort.Search(first, func(i int) bool { return inBackup(holds[:i+1], f.Origin) })
-			}
-		}
-	}
-	spans := map[[2]uint64]bool{}
-	for k := range im.kept.all {
-		for path, bytes := range im.sizesOf(k) {
-			if chosen(path, bytes) {
-				spans[[2]uint64{k.first, k.last}] = true
-			}
-		}
-	}
-	for i, h := range holds {
-		names := i >= first
-		for span := range spans {
-			names = names || span[0] <= h.Number && h.Number <= span[1]
-		}
-		if names {
-			numbers = append(numbers, h.Number)
-		}
-	}
-	return numbers
 }

@@ -3,6 +3,7 @@ package catalog
 import (
 	"slices"
 
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -37,7 +38,7 @@ func (c *Catalog) noteLapse(first, end uint64) {
 			l.Bounds = slices.Delete(l.Bounds, 1, 3)
 		}
 	})
-	if d := c.doubtedTokens(); first < d.below && end > d.first {
+	if d := c.doubtedTokens(); first < d.Below && end > d.First {
 		c.countEarlierAgain()
 	}
 }
@@ -48,7 +49,7 @@ func (c *Catalog) hearOfSilence(after string) {
 		news := &wire.Silence{Below: c.lastCounter + 1, LastHold: c.Backups().GetLast()}
 		l.Silences = append(slices.DeleteFunc(slices.Clone(l.Silences), func(s *wire.Silence) bool { return s.LastHold == news.LastHold }), news)
 	})
-	if c.doubtedTokens().any() {
+	if c.doubtedTokens().Any() {
 		c.countEarlierAgain()
 	}
 }
@@ -56,7 +57,7 @@ func (c *Catalog) hearOfSilence(after string) {
 // forgetSilences follows the end of a hold.
 func (c *Catalog) forgetSilences(hold uint64) {
 	for len(lapsed.get(c).GetSilences()) > 0 && lapsed.get(c).Silences[0].LastHold < hold {
-		if c.doubtedTokens().any() {
+		if c.doubtedTokens().Any() {
 			c.activity++ // An idle shard sweeps seldom.
 			c.countEarlierAgain()
 		}
@@ -66,42 +67,27 @@ func (c *Catalog) forgetSilences(hold uint64) {
 
 func (c *Catalog) countEarlierAgain() {
 	if earlier.get(c).GetCountedIn() != 0 {
-		next := clone(earlier.get(c))
+		next := table.CloneMessage(earlier.get(c))
 		next.CountedIn = 0
 		earlier.set(c, next)
 	}
 }
 
-// doubtedTokens are those of a range of counters that have lapsed.
-type doubtedTokens struct {
-	lapsed       []uint64
-	first, below uint64
-}
-
-func (c *Catalog) doubtedTokens() doubtedTokens {
+func (c *Catalog) doubtedTokens() table.DoubtedTokens {
 	l := lapsed.get(c)
 	if len(l.GetSilences()) == 0 {
-		return doubtedTokens{}
+		return table.DoubtedTokens{}
 	}
-	return doubtedTokens{l.Bounds, max(l.FreedBelow, c.firstCounter()), l.Silences[len(l.Silences)-1].Below}
+	return table.DoubtedTokens{Lapsed: l.Bounds, First: max(l.FreedBelow, c.firstCounter()), Below: l.Silences[len(l.Silences)-1].Below}
 }
 
 // SparesLapsed reports whether a silence keeps any token's uploads from the sweep.
-func (c *Catalog) SparesLapsed() bool { return c.doubtedTokens().any() }
+func (c *Catalog) SparesLapsed() bool { return c.doubtedTokens().Any() }
 
-func (d doubtedTokens) has(counter uint64) bool {
-	return d.first <= counter && counter < d.below && openTokens{unspent: d.lapsed}.has(counter)
-}
-
-func (d doubtedTokens) any() bool {
-	next, _ := slices.BinarySearch(d.lapsed, d.first+1)
-	return d.has(d.first) || next < len(d.lapsed) && d.has(d.lapsed[next])
-}
-
-// SparedIn returns whether a later state, which may have heard of another silence, keeps a token's uploads from the sweep.
-func (s *Sweep) SparedIn(later *Catalog) func(counter uint64) bool {
-	if s.earlier {
-		return doubtedTokens{}.has
+// SparedFromSweep returns whether a later state, which may have heard of another silence, keeps a token's uploads from the sweep.
+func SparedFromSweep(s *table.SweepFacts, later *Catalog) func(counter uint64) bool {
+	if s.Earlier {
+		return table.DoubtedTokens{}.Has
 	}
-	return later.doubtedTokens().has
+	return later.doubtedTokens().Has
 }

@@ -31,11 +31,11 @@ func TestASmallCommitDoesNotLoadAllTheLargeRunsBesideIt(t *testing.T) {
 	r := onDisk(t, New(0, 1, nil))
 	applyLines(t, r.Catalog, `create_table {spec {name: "t" format: "f"}}`)
 	r.Apply(ingestOf(r.Catalog, cells, 12, 4000))
-	r.Table("t").runs.FlushAll()
+	r.Table("t").state.RunList.FlushAll()
 	r.restart()
 	r.pager.SetLimit(limit)
 	r.replay(wire.EncodeEntry(ingestOf(r.Catalog, cells, 1, 0)))
-	if files := r.Table("t").size.files; r.Memory() > 2*limit || files != cells*13 {
+	if files := r.Table("t").state.Size.Files; r.Memory() > 2*limit || files != cells*13 {
 		t.Errorf("%d files take %d bytes of memory", files, r.Memory())
 	}
 	r.must(r.Check())
@@ -49,7 +49,7 @@ func TestALongConditionIsJudgedInSteps(t *testing.T) {
 	applyLines(t, c, `delete_rows {table: 64 deletion {request: 1 cells {}} filter {keys {min_key: "00007" max_key: "00009"}}}`,
 		`start_rewrites {table: 64 starts {kind: REWRITE_KIND_DELETE positions: [1]}}`)
 	m := c.Merges()[0]
-	m.Table.deletions.Open[0].Filter.Condition = &tampv1.Condition{Any: slices.Repeat([]*tampv1.Condition{{Column: "a", Null: true}}, parts)}
+	m.Table.state.Deletions.Open[0].Filter.Condition = &tampv1.Condition{Any: slices.Repeat([]*tampv1.Condition{{Column: "a", Null: true}}, parts)}
 	atOnce, steps := fmt.Sprint(m.Islands(m.Runs())), 0
 	for ; m.IsCostlyToPlan(); steps++ {
 		m.JudgeSome()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -76,11 +77,11 @@ func (c *Catalog) OpenLeases() int { return c.leases.byCounter.Len() }
 // Overdue returns the counters of the leases and blocks whose deadline is at or before a time, rising.
 func (c *Catalog) Overdue(timeMs int64) []uint64 {
 	counters := c.leases.overdue(timeMs)
-	c.blocks.byDeadline.Scan(func(b timed) bool {
-		if b.timeMs <= timeMs {
-			counters = append(counters, b.id)
+	c.blocks.byDeadline.Scan(func(b table.TimedID) bool {
+		if b.TimeMs <= timeMs {
+			counters = append(counters, b.ID)
 		}
-		return b.timeMs <= timeMs
+		return b.TimeMs <= timeMs
 	})
 	slices.Sort(counters)
 	return counters
@@ -89,7 +90,7 @@ func (c *Catalog) Overdue(timeMs int64) []uint64 {
 // TableOfToken returns the id of the table of an open lease or of a token from a block, or 0, and whether the lease is an attempt.
 func (c *Catalog) TableOfToken(token wire.Token) (table TableID, attempt bool) {
 	if l := c.leases.find(token.Counter); l != nil {
-		return l.table.table, l.job != nil
+		return l.table.state.TableID, l.job != nil
 	}
 	return token.Table, false
 }
@@ -142,7 +143,7 @@ func (c *Catalog) addLease(l *lease) {
 
 func (c *Catalog) closeLease(l *lease, v verdict) {
 	if v.end() != endCommitted && l.kind != wire.LeaseKind_LEASE_KIND_PIN {
-		c.suspects.Insert(l.table.table)
+		c.suspects.Insert(l.table.state.TableID)
 	}
 	c.verdicts.record(l.counter, v, c.timeMs)
 	if v.end() != endCommitted && l.job == nil {
@@ -181,11 +182,11 @@ func (c *Catalog) describeLease(l *lease) *wire.Outcome {
 		job     tampv1.Job
 	})
 	m.token.Incarnation, m.token.Shard, m.token.Counter = c.Incarnation(), c.shard, l.counter
-	m.lease.Token, m.lease.DurationMs, m.lease.Table = &m.token, uint64(l.durationMs), l.table.spec
+	m.lease.Token, m.lease.DurationMs, m.lease.Table = &m.token, uint64(l.durationMs), l.table.state.Spec
 	m.lease.Store, m.lease.StoreMoved = c.Settings().GetStore(), c.storeMayHaveMoved()
-	m.outcome.Lease, m.outcome.Root, m.outcome.TableId = &m.lease, l.table.root, uint64(l.table.table)
+	m.outcome.Lease, m.outcome.Root, m.outcome.TableId = &m.lease, l.table.state.Root, uint64(l.table.state.TableID)
 	if l.kind == wire.LeaseKind_LEASE_KIND_INGEST {
-		m.lease.Revision = l.table.revision
+		m.lease.Revision = l.table.state.Revision
 	}
 	if l.kind == wire.LeaseKind_LEASE_KIND_PIN {
 		m.lease.DeleteDelayMs = c.Settings().GetDeleteDelayMs()
@@ -233,7 +234,7 @@ func notOwner() *wire.Outcome {
 
 func (c *Catalog) beginIngest(owner uint64, req *tampv1.BeginIngestRequest) *wire.Outcome {
 	if t := c.Table(req.GetTable()); t != nil {
-		if reason := cmp.Or(t.noWrites(), t.unfitWriter(req.GetCapabilities())); reason != "" {
+		if reason := cmp.Or(t.state.NoWrites(), t.state.UnfitWriter(req.GetCapabilities())); reason != "" {
 			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%s", reason)
 		}
 	}

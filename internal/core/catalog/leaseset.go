@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/quarrystone/tamp/internal/core/flatmap"
+	"github.com/quarrystone/tamp/internal/core/table"
 )
 
 // A leaseSet finds the open leases by counter, by claim and by deadline. The zero value is empty.
@@ -24,7 +25,7 @@ type indexedLease struct {
 	lease      *lease
 }
 
-func (id ClaimID) hash() uint64 { return max(1, mix(id.Session, id.Call)) }
+func (id ClaimID) hash() uint64 { return max(1, table.Mix(id.Session, id.Call)) }
 
 func (s *leaseSet) find(counter uint64) *lease { return s.byCounter.Get(counter).lease }
 

@@ -5,11 +5,13 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/quarrystone/tamp/internal/core/table"
 )
 
 func TestLeasesAreFoundByClaimsOfOneHashAndByDeadline(t *testing.T) {
 	// The last word that mix takes can undo any difference that the first made.
-	claimOf := func(session uint64) ClaimID { return ClaimID{session, mixWord(2, session)} }
+	claimOf := func(session uint64) ClaimID { return ClaimID{session, table.MixWord(2, session)} }
 	if claimOf(1).hash() != claimOf(2).hash() {
 		t.Fatal("the claims do not collide")
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/hashtrie"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -62,7 +63,9 @@ func (l *ledger) set(path string, e ledgerEntry) { l.put(xxhash.Sum64String(path
 
 // put removes a hash if the entry is zero.
 func (l *ledger) put(hash uint64, e ledgerEntry) {
-	digest := func(v hashtrie.Value) uint64 { return flagBits(v != hashtrie.Value{}) * mix(hash, v[0], v[1]) }
+	digest := func(v hashtrie.Value) uint64 {
+		return table.FlagBits(v != hashtrie.Value{}) * table.Mix(hash, v[0], v[1])
+	}
 	v := hashtrie.Value{uint64(e.table), e.fingerprint}
 	l.sum += digest(v) - digest(l.entries.Set(hash, v))
 }
@@ -197,7 +200,7 @@ func (c *Catalog) reservePaths(req *wire.ReservePaths) *wire.Outcome {
 
 func (c *Catalog) importedElsewhere(path string, table TableID) *wire.Outcome {
 	which := "another table"
-	if t := c.table(table); (t != nil && t.dropped) || c.forgotten(table) {
+	if t := c.table(table); (t != nil && t.state.Dropped) || c.forgotten(table) {
 		which = "a table that was since dropped"
 	}
 	return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_EXISTS,

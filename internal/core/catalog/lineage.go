@@ -6,6 +6,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -21,7 +22,7 @@ func (c *Catalog) extended(l *wire.Lineage, number uint64, event string) *wire.L
 	if number == l.GetLast()+1 {
 		kept = l.GetMarks()[max(0, len(l.GetMarks())+1-maxLineage):]
 	}
-	mark := mix(markIn(l, l.GetLast()), xxhash.Sum64String(event), c.lastCounter, uint64(c.timeMs)) | 1
+	mark := table.Mix(markIn(l, l.GetLast()), xxhash.Sum64String(event), c.lastCounter, uint64(c.timeMs)) | 1
 	return &wire.Lineage{Last: number, Marks: append(kept, mark)} // Snapshots share the array, and see none of what is added to it.
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/core/segment"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -55,9 +56,9 @@ func load(from io.Reader, disk *segment.Writer, isRoot bool) (_ *Catalog, err er
 	c := NewAtLevel(h.GetLevel(), h.GetShard(), 0, h.GetSettings())
 	c.cluster.Version, c.lastTable, c.forgottenTable = h.GetClusterVersion(), h.GetLastTable(), TableID(h.GetForgottenTable())
 	c.credentials.List, c.epoch, c.divergence = h.GetCredentials(), h.GetEpoch(), h.GetDivergence()
-	c.incarnations, c.totals = h.GetIncarnations(), clone(h.GetTotals())
+	c.incarnations, c.totals = h.GetIncarnations(), table.CloneMessage(h.GetTotals())
 	c.timeMs, c.lastRemovalMs, c.lastJob, c.lastCounter = h.GetTimeMs(), h.GetLastRemovalMs(), JobID(h.GetLastJob()), h.GetLastCounter()
-	c.backups.Backups, c.ageMs = clone(h.GetBackups()), max(h.GetAgeMs(), h.GetTimeMs())
+	c.backups.Backups, c.ageMs = table.CloneMessage(h.GetBackups()), max(h.GetAgeMs(), h.GetTimeMs())
 	c.chain.Chain, c.starts = h.GetChain(), h.GetStarts()
 	site = c.ChainSite()
 	for _, name := range h.GetBuilds() {
@@ -85,10 +86,10 @@ func load(from io.Reader, disk *segment.Writer, isRoot bool) (_ *Catalog, err er
 	if _, err := r.in.ReadByte(); !errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("reading the snapshot: %w", cmp.Or(err, errors.New("it has bytes after its end")))
 	}
-	slices.SortFunc(c.verdicts.full, timed.compare)
+	slices.SortFunc(c.verdicts.full, table.TimedID.Compare)
 	for t := range c.AwakeTables {
 		for s := range t.heldSpans {
-			t.runs.Touch(s)
+			t.state.RunList.Touch(s)
 		}
 	}
 	c.pager.ResetCounts()
@@ -108,10 +109,10 @@ func (c *Catalog) loadTable(r *snapshotReader) error {
 		c.ShedAtOnce(loadingBytes)
 	}
 	t := c.addSavedTable(h)
-	r.lastTable = t.table
+	r.lastTable = t.state.TableID
 	if r.isRoot {
-		t.runs = runstore.OpenList(c.pager, t.loadStored(h))
-		t.runs.LoadSlabs(r.slabs())
+		t.state.RunList = runstore.OpenList(c.pager, t.state.LoadStored(h))
+		t.state.RunList.LoadSlabs(r.slabs())
 		c.loadMarks(t, h.GetMarks())
 	} else {
 		for data := r.item(); len(data) > 0; data = r.item() {
@@ -128,92 +129,57 @@ func (c *Catalog) loadTable(r *snapshotReader) error {
 
 // loadPage adds a page after a table's last.
 func (c *Catalog) loadPage(t *Table, packed string) {
-	if t.runs.Load(packed); c.pager.HasDisk() && c.pager.DirtyBytes() > loadingBytes {
+	if t.state.RunList.Load(packed); c.pager.HasDisk() && c.pager.DirtyBytes() > loadingBytes {
 		c.pager.Aside(func() { c.save(t, math.MaxInt) })
 	}
 }
 
 // indexTable enters a loaded table in the catalog's indexes and gauges.
 func (c *Catalog) indexTable(t *Table) {
-	if t.forgetMs != 0 {
-		c.spent.Set(timed{t.forgetMs, uint64(t.table)})
+	if t.state.ForgetMs != 0 {
+		c.spent.Set(table.TimedID{TimeMs: t.state.ForgetMs, ID: uint64(t.state.TableID)})
 	}
-	c.setRetention(t, t.retention)
-	c.setJoining(t, t.joining)
+	c.setRetention(t, t.state.Retention)
+	c.setJoining(t, t.state.Joining)
 	c.indexDownsampling(t)
-	if name := t.spec.GetName(); t.dropped {
-		c.droppedIDs.add(name, t.table)
+	if name := t.state.Spec.GetName(); t.state.Dropped {
+		c.droppedIDs.add(name, t.state.TableID)
 	} else {
 		c.name(t)
 	}
-	c.gauges.files += int64(t.size.files)
-	c.gauges.pairs += t.pairs
-	c.gauges.garbage += int64(t.garbage.Totals().Files)
-	c.gauges.held += int64(t.garbage.Totals().HeldFiles)
+	c.gauges.files += int64(t.state.Size.Files)
+	c.gauges.pairs += t.state.Pairs
+	c.gauges.garbage += int64(t.state.Garbage.Totals().Files)
+	c.gauges.held += int64(t.state.Garbage.Totals().HeldFiles)
 	c.indexGarbage(t)
 	c.indexDeletions(t)
-	if c.gauges.kept += int64(t.kept.files); t.kept.files > 0 {
-		c.keeping.Insert(t.table)
+	if c.gauges.kept += int64(t.state.Kept.Files); t.state.Kept.Files > 0 {
+		c.keeping.Insert(t.state.TableID)
 	}
-	if t.unneeded.Totals().Files > 0 {
-		c.withUnneeded.Insert(t.table)
+	if t.state.UnneededLog.Totals().Files > 0 {
+		c.withUnneeded.Insert(t.state.TableID)
 	}
 }
 
 // addSavedTable leaves out the runs, what has left the table, and the indexes.
 func (c *Catalog) addSavedTable(h *wire.TableHeader) *Table {
 	t := c.addTable(TableID(h.GetId()), h.GetSpec())
-	t.load(h, c.common())
+	t.state.Load(h, c.common())
 	return t
 }
 
-// common is what every table has a copy of.
-type common struct {
-	root        string
-	incarnation uint32
-	builds      []string
-	pager       *pager.Pager
-}
-
-func (c *Catalog) common() common {
-	return common{c.Settings().GetRoot(), c.Incarnation(), c.builds.names, c.pager}
-}
-
-// load fills an empty table from a whole header.
-func (t *tableState) load(h *wire.TableHeader, of common) {
-	t.folder, t.incarnation, t.producers = folder{of.root, TableID(h.GetId())}, of.incarnation, newProducers()
-	t.setSpec(h.GetSpec())
-	t.openQueues(h, of.pager)
-	t.condemned, t.retention, t.joining = h.GetCondemned(), h.GetRetention(), h.GetJoining()
-	t.unfolded = h.GetDownsamplingLeft()
-	t.version, t.lastPosition = Version(h.GetVersion()), Position(h.GetLastPosition())
-	t.dropped, t.mergingPaused, t.deletingPaused, t.exported = h.GetDropped(), h.GetMergingPaused(), h.GetDeletingPaused(), h.GetExported()
-	t.revision, t.builds = h.GetRevision(), of.builds
-	t.forced, t.recentAlters, t.optionsRevision = h.GetForced(), h.GetRecentAlters(), h.GetOptionsRevision()
-	t.forgetMs, t.emptied.forgotten, t.emptied.level1 = h.GetForgetMs(), Version(h.GetForgottenWritten()), Version(h.GetLevel1Version())
-	for _, cell := range h.GetEmptied() {
-		t.emptied.add(cell)
-	}
-	for _, p := range h.GetProducers() {
-		t.setProducer(p.GetName(), loadProducer(p))
-	}
-	t.writesSum, t.deletions, t.deletedRows = h.GetWritesSum(), h.GetDeletions(), h.GetDeletedRows()
-	t.lowestWindow, t.ingestedBytes, t.mergedBytes = h.GetLowestWindow(), h.GetIngestedBytes(), h.GetMergedBytes()
-	t.importedRuns, t.importing, t.importName, t.borrowed = h.GetImportedRuns(), h.GetImporting(), h.GetImportName(), h.GetBorrowed()
-	t.importedUnder = h.GetImportedUnder()
-	t.borrowingKnown, t.changedElsewhere, t.wasHandedOver = h.GetBorrowingKnown(), h.GetChangedElsewhere(), h.GetWasHandedOver()
-	t.importBegan, t.unretainedWindowSeconds = Position(h.GetImportBegan()), h.GetWindowSeconds()
-	t.guardedVersion = Version(h.GetGuardedVersion())
+func (c *Catalog) common() table.ShardContext {
+	return table.ShardContext{Root: c.Settings().GetRoot(), Incarnation: c.Incarnation(), Builds: c.builds.names, Pager: c.pager}
 }
 
 // countRuns follows addSavedTable, once the table has its runs.
 func (c *Catalog) countRuns(t *Table, h *wire.TableHeader) error {
 	c.loadMarks(t, h.GetMarks())
-	frozen := t.imageWith(t.runs.Frozen()) // Reading it holds nothing.
-	if err := frozen.checkOrder(); err != nil {
+	frozen := t.state.ImageWith(t.state.RunList.Frozen()) // Reading it holds nothing.
+	if err := frozen.CheckOrder(); err != nil {
 		return err
 	}
-	size, pairs := frozen.measure()
+	size, pairs := frozen.Measure()
 	c.setSize(t, size, pairs)
 	return nil
 }

@@ -70,8 +70,8 @@ func (c *Catalog) byTable(ingests []*wire.Ingest) (lists []*wire.LostIngests) {
 		of[in.Table] = append(of[in.Table], in)
 	}
 	for _, id := range slices.Sorted(maps.Keys(of)) {
-		if t := c.table(TableID(id)); t != nil && !t.dropped {
-			lists = append(lists, &wire.LostIngests{Spec: t.spec, Ingests: of[id]})
+		if t := c.table(TableID(id)); t != nil && !t.state.Dropped {
+			lists = append(lists, &wire.LostIngests{Spec: t.state.Spec, Ingests: of[id]})
 		}
 	}
 	return lists

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -39,8 +40,8 @@ type changeStamp struct {
 func (c *Catalog) stampFor(cmd *wire.Command) changeStamp {
 	s := changeStamp{table: c.TableOf(cmd), lastTable: c.lastTable, settings: c.Settings().GetRevision()}
 	if t := c.peek(s.table); t != nil {
-		s.revision, s.lastRemoval, s.importedRuns, s.openDeletions = t.revision, t.deletions.GetLastRequest(), t.importedRuns, len(t.deletions.GetOpen())
-		s.schema = t.spec.GetSchema()
+		s.revision, s.lastRemoval, s.importedRuns, s.openDeletions = t.state.Revision, t.state.Deletions.GetLastRequest(), t.state.ImportedRuns, len(t.state.Deletions.GetOpen())
+		s.schema = t.state.Spec.GetSchema()
 	}
 	if cmd.GetCreateCredential() != nil {
 		s.credentialsStamp = c.Credentials().GetStamp()
@@ -201,13 +202,13 @@ func (c *Catalog) describeChange(cmd *wire.Command) *tampv1.LostChange {
 	case *wire.Command_Configure:
 		text = describeSettings(op.Configure.GetSettings())
 	case *wire.Command_AlterTable:
-		if t := c.peek(c.TableOf(cmd)); t != nil && !t.onlyMovesCutoff(op.AlterTable) {
+		if t := c.peek(c.TableOf(cmd)); t != nil && !t.state.OnlyMovesCutoff(op.AlterTable) {
 			text = describeAlter(op.AlterTable)
 		}
 	case *wire.Command_DeleteRows:
 		if t, d := c.peek(c.TableOf(cmd)), op.DeleteRows.GetDeletion(); t != nil {
-			open := &tampv1.Deletion{State: tampv1.DeletionState_DELETION_STATE_OPEN, Description: d.GetDescription(), Cells: clone(d.GetCells())}
-			return &tampv1.LostChange{Table: t.spec.GetName(), Description: describeRemoval(open)}
+			open := &tampv1.Deletion{State: tampv1.DeletionState_DELETION_STATE_OPEN, Description: d.GetDescription(), Cells: table.CloneMessage(d.GetCells())}
+			return &tampv1.LostChange{Table: t.state.Spec.GetName(), Description: describeRemoval(open)}
 		}
 	}
 	if text == "" {
@@ -234,7 +235,7 @@ func joinPhrases(all []phrase) string {
 
 func describeAlter(req *tampv1.AlterTableRequest) string {
 	return joinPhrases([]phrase{
-		{req.Drop != nil, describeRemoval(&tampv1.Deletion{Cells: clone(req.Drop)})},
+		{req.Drop != nil, describeRemoval(&tampv1.Deletion{Cells: table.CloneMessage(req.Drop)})},
 		{req.Remove != nil, "the removal of the file " + req.Remove.GetPath()},
 		{req.FormatOptions != "" || req.Schema != "", "a change of its format options or columns"},
 		{req.Policy != nil, "a change of its policy"},

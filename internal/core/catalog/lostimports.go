@@ -1,6 +1,9 @@
 package catalog
 
-import "github.com/quarrystone/tamp/internal/wire"
+import (
+	"github.com/quarrystone/tamp/internal/core/table"
+	"github.com/quarrystone/tamp/internal/wire"
+)
 
 // LostImport names an import that a takeover has left out. Any import that adds a run takes its place.
 const LostImport = "lost in a takeover"
@@ -12,13 +15,13 @@ func (c *Catalog) awaitLostImports(local *Catalog) {
 		return
 	}
 	for lost := range local.TablesAfter(0) {
-		if lost.dropped || lost.importedRuns == 0 || c.byName[lost.spec.GetName()] != lost.table {
+		if lost.state.Dropped || lost.state.ImportedRuns == 0 || c.byName[lost.state.Spec.GetName()] != lost.state.TableID {
 			continue
 		}
-		if t := c.peek(lost.table); t.Phase() == PhaseOpen && t.takesImports() && t.importedRuns < lost.importedRuns {
-			t = c.table(t.table)
+		if t := c.peek(lost.state.TableID); t.Phase() == table.PhaseOpen && t.state.TakesImports() && t.state.ImportedRuns < lost.state.ImportedRuns {
+			t = c.table(t.state.TableID)
 			c.touch(t)
-			t.importing, t.importName, t.importBegan = true, LostImport, t.lastPosition
+			t.state.Importing, t.state.ImportName, t.state.ImportBegan = true, LostImport, t.state.LastPosition
 		}
 	}
 }

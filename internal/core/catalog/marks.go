@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -22,8 +23,6 @@ const (
 	tidyRunsPerEntry = 4096
 	// Of those, this many may be of earlier entries' drops. Every commit of the shard waits for a few such steps.
 	tidyOldRunsPerEntry = tidyRunsPerEntry / 2
-	// Finding the next stretch of marked runs costs as much as tidying this many.
-	tidySeekCost = 16
 	// Runs leave about this many files at a time, which bounds the scratch space. Each step is one removal, and the log
 	// names removals by their numbers, so a step must not depend on how runs are packed.
 	tidyStepFiles = 256
@@ -32,12 +31,6 @@ const (
 func init() {
 	register[*wire.Command_Tidy]((*wire.Command).GetTidy, command[uint64]{needs: (*Catalog).needsOfTidy, apply: (*Catalog).tidy})
 }
-
-// tidyCost is how many runs one with so many files counts as.
-func tidyCost(files uint64) int { return 1 + int(files/8) }
-
-// Tidying reports whether the table has dropped runs that are not garbage yet.
-func (t *tableState) Tidying() bool { return len(t.runs.Marks) > 0 }
 
 // Tidying reports whether any table has.
 func (c *Catalog) Tidying() bool { return c.tidying.Len() > 0 }
@@ -48,23 +41,23 @@ func (c *Catalog) dropCells(t *Table, cells *tampv1.Cells) {
 }
 
 func (c *Catalog) dropMarked(t *Table, m runstore.Mark) {
-	if t.size.runs == 0 {
+	if t.state.Size.Runs == 0 {
 		return
 	}
 	c.cancelIn(t, func(s Span) bool { return s.In(m.Cells) })
-	t.runs.FlushAll() // A slab would go on counting from a run that is dropped.
-	m.Through, m.Next = t.lastPosition, runstore.FirstPlaceIn(m.Cells)
-	if holds := c.backups.inForce(); len(holds) > 0 {
+	t.state.RunList.FlushAll() // A slab would go on counting from a run that is dropped.
+	m.Through, m.Next = t.state.LastPosition, runstore.FirstPlaceIn(m.Cells)
+	if holds := c.backups.InForce(); len(holds) > 0 {
 		m.LastHold = holds[len(holds)-1].Number
 	}
 	if !t.Tidying() && c.tidyMark(t, &m, true) {
 		return
 	}
 	c.raiseVersion(t)
-	t.history.restart(t.version) // Nobody knows yet which cells have changed, so followers list again.
-	t.runs.Marks = append(slices.Clip(t.runs.Marks), m)
+	t.history.restart(t.state.Version) // Nobody knows yet which cells have changed, so followers list again.
+	t.state.RunList.Marks = append(slices.Clip(t.state.RunList.Marks), m)
 	t.noteMarks()
-	c.tidying.Insert(t.table)
+	c.tidying.Insert(t.state.TableID)
 }
 
 // NextTidy returns the next step of tidying among those that need no read, or nil.
@@ -92,13 +85,13 @@ func (c *Catalog) tidy(id uint64) *wire.Outcome {
 	}
 	c.touch(t)
 	c.tidyBudget = min(c.tidyBudget, tidyOldRunsPerEntry)
-	marks := slices.Clone(t.runs.Marks)
+	marks := slices.Clone(t.state.RunList.Marks)
 	for len(marks) > 0 && c.tidyMark(t, &marks[0], false) {
 		marks = marks[1:]
 	}
-	if t.runs.Marks = marks; len(marks) == 0 {
-		t.marked = markedRuns{}
-		c.tidying.Delete(t.table)
+	if t.state.RunList.Marks = marks; len(marks) == 0 {
+		t.state.Marked = table.MarkedRuns{}
+		c.tidying.Delete(t.state.TableID)
 		c.noteIfSpent(t)
 	}
 	c.followKeepers(t, false)
@@ -119,7 +112,7 @@ func (c *Catalog) tidyMark(t *Table, m *runstore.Mark, listed bool) (done bool) 
 			files       uint64
 			packed      = c.tidied[:0]
 		)
-		end := t.runs.Stretch(m.Cells, m.Through, m.Next, func(run *Run) bool {
+		end := t.state.RunList.Stretch(m.Cells, m.Through, m.Next, func(run *Run) bool {
 			// The run that ends a step stays for now, but its pair with the one before goes.
 			counter.See(t.NewestWins(), run.Cell, run.Bytes, new(run.Facts()))
 			if files >= tidyStepFiles {
@@ -134,49 +127,41 @@ func (c *Catalog) tidyMark(t *Table, m *runstore.Mark, listed bool) (done bool) 
 			}
 			last, packed = run.Place, append(packed, run.Record...)
 			files += run.Facts().Files
-			c.tidyBudget -= tidyCost(run.Facts().Files)
+			c.tidyBudget -= table.TidyCost(run.Facts().Files)
 			return true
 		})
 		c.tidied, m.Next, more = packed, Place{Cell: end.Next.Detached(), Position: end.Next.Position}, end.More
-		t.lowestWindow = min(t.lowestWindow, end.Window)
-		c.tidyBudget -= tidySeekCost
+		t.state.LowestWindow = min(t.state.LowestWindow, end.Window)
+		c.tidyBudget -= table.TidySeekCost
 		if len(packed) > 0 {
-			holds := c.backups.inForce()
-			named, _ := findHold(holds, m.LastHold+1)
+			holds := c.backups.InForce()
+			named, _ := table.FindHold(holds, m.LastHold+1)
 			gone := string(packed)
 			runs := c.leavingRuns.read(gone, holds[:named], nil)
 			c.discard(t, runs, m.Successor)
 			undoing.of(c).noteDrop(t, gone)
-			t.runs.Splice(first, last, "")
+			t.state.RunList.Splice(first, last, "")
 			c.noteDropped(t, gone)
-			runs.overlaidRows = counter.OverlaidRows
-			c.setSize(t, t.size.minus(runs.size), t.pairs-counter.Pairs)
+			runs.OverlaidRows = counter.OverlaidRows
+			c.setSize(t, t.state.Size.Minus(runs.Size), t.state.Pairs-counter.Pairs)
 			if !listed {
-				t.marked.tidied = t.marked.tidied.plus(tally{runs.size, counter.Pairs})
+				t.state.Marked.Tidied = t.state.Marked.Tidied.Plus(table.RunTally{Size: runs.Size, Pairs: counter.Pairs})
 			}
 		}
 	}
 	return true
 }
 
-func saveMarks(marks []runstore.Mark) (saved []*wire.SavedMark) {
-	for _, m := range marks {
-		places := runstore.AppendSuccessor(runstore.AppendPlace(nil, m.Next), m.Successor)
-		saved = append(saved, &wire.SavedMark{Cells: m.Cells, Through: uint64(m.Through), LastHold: m.LastHold, Places: places})
-	}
-	return saved
-}
-
 func (c *Catalog) loadMarks(t *Table, marks []*wire.SavedMark) {
 	for _, saved := range marks {
 		r := runstore.NewReader(string(saved.GetPlaces()))
-		t.runs.Marks = append(t.runs.Marks, runstore.Mark{
-			Cells: clone(saved.GetCells()), Through: Position(saved.GetThrough()), LastHold: saved.GetLastHold(),
+		t.state.RunList.Marks = append(t.state.RunList.Marks, runstore.Mark{
+			Cells: table.CloneMessage(saved.GetCells()), Through: Position(saved.GetThrough()), LastHold: saved.GetLastHold(),
 			Next: r.Place(), Successor: r.Successor(),
 		})
 	}
 	if t.Tidying() {
 		t.noteMarks()
-		c.tidying.Insert(t.table)
+		c.tidying.Insert(t.state.TableID)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -39,17 +40,17 @@ func commitOf(req *tampv1.CommitRequest) *wire.Command {
 }
 
 // checkTotals compares what readers are told of a table with its live runs.
-func checkTotals(t *testing.T, table *Table) {
+func checkTotals(t *testing.T, tbl *Table) {
 	var live []Run
-	for run := range table.Runs {
+	for run := range tbl.Runs {
 		live = append(live, *run)
 	}
-	want, pairs := table.measureRuns(live)
+	want, pairs := tbl.state.MeasureRuns(live)
 	var described Descriptions
-	onTheLoop := described.Add(table, table.Info())
+	onTheLoop := described.Add(tbl, tbl.Info())
 	described.Finish()
-	for _, info := range []*tampv1.Table{onTheLoop, table.Image().Info()} {
-		got := size{info.GetRuns(), info.GetFiles(), info.GetBytes(), info.GetRows(), info.GetUntimedRuns(), info.GetOverlaidRows()}
+	for _, info := range []*tampv1.Table{onTheLoop, tbl.Image().Info()} {
+		got := table.Size{Runs: info.GetRuns(), Files: info.GetFiles(), Bytes: info.GetBytes(), Rows: info.GetRows(), UntimedRuns: info.GetUntimedRuns(), OverlaidRows: info.GetOverlaidRows()}
 		if got != want || info.GetBacklogRuns() != uint64(pairs) {
 			t.Fatalf("the totals are %+v and a backlog of %d, not %+v and %d", got, info.GetBacklogRuns(), want, pairs)
 		}
@@ -62,7 +63,7 @@ func TestMarkedRunsAreGoneAtOnceAndBecomeGarbageOnce(t *testing.T) {
 		c, random := newBackedUp(), rand.New(rand.NewPCG(seed, 0))
 		anyCell := func() Cell { return Cell{Partition: fmt.Sprint(random.IntN(600)), Window: random.Int64N(3)} }
 		live, backedUp, all := map[string]Cell{}, map[string]bool{}, 0
-		follower := c.Follow(c.Table("t"), Cursor{})
+		follower := c.Follow(c.Table("t"), table.Cursor{})
 		for step := range uint64(24) {
 			cells := make([]Cell, 1500)
 			for i := range cells {
@@ -106,11 +107,11 @@ func TestMarkedRunsAreGoneAtOnceAndBecomeGarbageOnce(t *testing.T) {
 				}
 			}
 		}
-		version := c.Table("t").version
+		version := c.Table("t").state.Version
 		c.finishTidying()
 		maps.DeleteFunc(backedUp, func(path string, _ bool) bool { _, isLive := live[path]; return isLive })
 		want := gauges{files: int64(len(live)), kept: int64(len(backedUp)), garbage: int64(all - len(live) - len(backedUp))}
-		if got := reloaded(t, c.Catalog).gauges; got.files != want.files || got.kept != want.kept || got.garbage != want.garbage || c.Table("t").version != version {
+		if got := reloaded(t, c.Catalog).gauges; got.files != want.files || got.kept != want.kept || got.garbage != want.garbage || c.Table("t").state.Version != version {
 			t.Fatalf("seed %d: the catalog has %+v, not %+v, or tidying made a version", seed, got, want)
 		}
 	}
@@ -161,7 +162,7 @@ func TestACutoffSearchesThePartitionsOnlyIfItPassesAWindow(t *testing.T) {
 		searches := c.Tidying()
 		c.Catalog = reloaded(t, c.Catalog)
 		c.finishTidying()
-		if left := c.Table("t").size.runs; searches != step.searches || left != step.left || c.Check() != nil {
+		if left := c.Table("t").state.Size.Runs; searches != step.searches || left != step.left || c.Check() != nil {
 			t.Errorf("at cutoff %d, searching is %v and %d runs are left (%v)", step.cutoff, searches, left, c.Check())
 		}
 	}

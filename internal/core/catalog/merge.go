@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -53,7 +54,7 @@ func (m *Merge) Span() Span {
 }
 
 // Runs returns the merge's runs as they are now.
-func (m *Merge) Runs() []Run { return m.Table.runs.Around(m.Span(), 0, nil) }
+func (m *Merge) Runs() []Run { return m.Table.state.RunList.Around(m.Span(), 0, nil) }
 
 // BetweenRounds reports whether the merge waits for its next step.
 func (m *Merge) BetweenRounds() bool { return len(m.jobs) == 0 }
@@ -71,7 +72,7 @@ func (m *Merge) onlyJoinsFiles() bool {
 // placeOfPack returns the run that a pack's outputs join: the oldest that has room for them, or else the smallest.
 // No row sinks below a fence.
 func (m *Merge) placeOfPack(j *Job, outputs int) Place {
-	fence := m.Table.fenceBelow(m.Span().Cell, j.spans[0].Last)
+	fence := m.Table.state.FenceBelow(m.Span().Cell, j.spans[0].Last)
 	runs := slices.DeleteFunc(m.Runs(), func(run Run) bool { return run.Position <= fence })
 	if first := m.Span().First; runs[0].Position != first && first > fence {
 		return m.Span().FirstPlace() // Earlier parts emptied it.
@@ -102,8 +103,8 @@ func (c *Catalog) startMerge(t *Table, cell Cell, positions []Position, first *w
 	if first.GetRewrite() != wire.RewriteKind_REWRITE_KIND_DELETE && t.Fenced(s) {
 		return nil
 	}
-	t.runs.Check(s)
-	runs := t.runs.Around(s, 1, nil)
+	t.state.RunList.Check(s)
+	runs := t.state.RunList.Around(s, 1, nil)
 	holdsOldest := len(runs) > 0 && runs[0].Position == s.First
 	runs = slices.DeleteFunc(runs, func(run Run) bool { return !s.Holds(run.Position) })
 	if !slices.EqualFunc(runs, positions, func(run Run, position Position) bool { return run.Position == position && !t.reserved.Has(position) }) {
@@ -111,7 +112,7 @@ func (c *Catalog) startMerge(t *Table, cell Cell, positions []Position, first *w
 	}
 	c.lastJob++
 	saved := &wire.SavedMerge{
-		Id: uint64(c.lastJob), Table: uint64(t.table), Partition: cell.Partition, Window: cell.Window, Positions: wire.Convert[uint64](positions),
+		Id: uint64(c.lastJob), Table: uint64(t.state.TableID), Partition: cell.Partition, Window: cell.Window, Positions: wire.Convert[uint64](positions),
 		FirstNumber: runs[0].Facts().First, MayDropTombstones: holdsOldest && t.NewestWins(),
 		Purge: first.GetPurge(), MayCut: first.GetMayCut(), Rewrite: first.GetRewrite(),
 	}
@@ -146,7 +147,7 @@ func (c *Catalog) grantFirstPart(t *Table, cell Cell, g *wire.Grant) *Job {
 
 func (c *Catalog) mergeStep(step *wire.MergeStep) *wire.Outcome {
 	m, t := c.Merge(JobID(step.GetMerge())), c.table(TableID(step.GetTable()))
-	if step.GetMerge() == 0 && t != nil && t.Merging() && !t.spec.GetPolicy().GetOwnPlanner() {
+	if step.GetMerge() == 0 && t != nil && t.Merging() && !t.state.Spec.GetPolicy().GetOwnPlanner() {
 		m = c.startMerge(t, Cell{Partition: step.GetPartition(), Window: step.GetWindow()}, wire.Convert[Position](step.GetPositions()), step.GetRound())
 	}
 	if m == nil || !m.BetweenRounds() || (step.GetMerge() != 0 && step.GetRound().GetNumber() != m.saved.GetRounds()) {
@@ -265,7 +266,7 @@ func (c *Catalog) commitPart(j *Job, output Place, outputs []File) {
 		source.facts.Probed, target.facts.Probed = m.saved.GetProbes(), m.saved.GetProbes()
 		if !m.onlyJoinsFiles() {
 			source.facts.MadeInParts, target.facts.MadeInParts = true, true
-		} else if uint64(len(outputs)) >= taken.files && !j.Trouble.GetNarrowed() {
+		} else if uint64(len(outputs)) >= taken.Files && !j.Trouble.GetNarrowed() {
 			target.facts.MadeInParts = false // This merger makes no fewer files, so another try would never end.
 		}
 	}
@@ -314,7 +315,7 @@ func (c *Catalog) giveUp(m *Merge) {
 
 func (c *Catalog) saveMerges() (saved []*wire.SavedMerge) {
 	for _, m := range c.Merges() {
-		saved = append(saved, clone(m.saved))
+		saved = append(saved, table.CloneMessage(m.saved))
 	}
 	return saved
 }

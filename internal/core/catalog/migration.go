@@ -1,8 +1,6 @@
 package catalog
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/core/chainstate"
@@ -68,10 +66,10 @@ func (c *Catalog) migrationStep(step *wire.MigrationStep) *wire.Outcome {
 func (c *Catalog) recall(records *wire.OldRecords) {
 	for _, id := range records.GetExportedTables() {
 		// Once it has taken writes again, an operator may have ended the export.
-		if t := c.table(TableID(id)); t != nil && !t.dropped && !t.exported && c.Inheritance().GetForgetful() {
+		if t := c.table(TableID(id)); t != nil && !t.state.Dropped && !t.state.Exported && c.Inheritance().GetForgetful() {
 			c.touch(t)
-			t.deletingPaused, t.exported = true, true
-			t.revision++
+			t.state.DeletingPaused, t.state.Exported = true, true
+			t.state.Revision++
 			c.epoch++
 		}
 	}
@@ -81,7 +79,7 @@ func (c *Catalog) recall(records *wire.OldRecords) {
 }
 
 func (c *Catalog) adoptOldBackups(found []*wire.BackupHold) {
-	b, number := c.backups.change(), uint64(0)
+	b, number := c.backups.Change(), uint64(0)
 	for _, old := range found {
 		i := slices.IndexFunc(b.Holds, func(h *wire.BackupHold) bool { return h.Cluster == old.Cluster && h.Id == old.Id })
 		if i < 0 {
@@ -97,7 +95,7 @@ func (c *Catalog) adoptOldBackups(found []*wire.BackupHold) {
 
 // endOldExport follows an operator's word that nothing needs a table's export, which covers those of related clusters.
 func (c *Catalog) endOldExport(t *Table) {
-	ofTable := func(claim *wire.OldClaim) bool { return TableID(claim.GetTable()) == t.table }
+	ofTable := func(claim *wire.OldClaim) bool { return TableID(claim.GetTable()) == t.state.TableID }
 	if list := oldClaims.get(c).GetList(); slices.ContainsFunc(list, ofTable) {
 		oldClaims.set(c, &wire.OldClaims{List: slices.DeleteFunc(slices.Clone(list), ofTable)})
 	}
@@ -112,15 +110,4 @@ func (c *Catalog) oldClaimOn(table TableID) (furthest *wire.OldClaim) {
 		}
 	}
 	return furthest
-}
-
-// whyClaimed returns why a claim, which may be nil, keeps the file of a token, or nil. An imported file has the counter 0.
-func whyClaimed(claim *wire.OldClaim, counter uint64) error {
-	switch {
-	case claim == nil || counter > claim.GetThrough():
-		return nil
-	case claim.GetTable() != 0:
-		return errors.New(`a related cluster of an earlier release has exported them; once nothing needs that, run "tamp resume --deleting --exported" on the table`)
-	}
-	return fmt.Errorf(`an earlier release's backup of cluster %016x may name them; once it is not wanted, delete it: see "tamp backup list"`, claim.GetCluster())
 }

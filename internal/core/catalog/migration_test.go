@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/core/chainstate"
+	"github.com/quarrystone/tamp/internal/core/table"
+	"github.com/quarrystone/tamp/internal/core/view/collect"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -34,7 +36,7 @@ func TestNoOrphanIsSweptThatAnOldClaimMayName(t *testing.T) {
 	} {
 		applyLines(t, c, step.command)
 		c = reloaded(t, c)
-		if got := c.Sweep([]TableID{64}).Orphans(paths); !slices.Equal(got, step.orphans) {
+		if got := collect.NewSweep(c.Sweep([]TableID{64})).Orphans(paths); !slices.Equal(got, step.orphans) {
 			t.Errorf("after %s the orphans are %v", step.command, got)
 		}
 	}
@@ -49,7 +51,7 @@ func TestAShardThatLosesHistoryBeforeItsMigrationTakesNoWriteUntilItHasReadTheEx
 		t.Error("it takes writes")
 	}
 	applyLines(t, c, fmt.Sprintf(`migration {tenure: %d records {exported_tables: 64}}`, c.Chain().GetTenure()))
-	if c.RefuseWrite() != nil || c.Table("t").Phase() != PhaseExported || c.Chain().Phase() != chainstate.Migrating {
+	if c.RefuseWrite() != nil || c.Table("t").Phase() != table.PhaseExported || c.Chain().Phase() != chainstate.Migrating {
 		t.Errorf("it refuses with %v, has the table %v, and the chain %v", c.RefuseWrite(), c.Table("t").Info(), c.Chain())
 	}
 }
@@ -58,7 +60,7 @@ func TestAShardThatLosesHistoryBeforeItsMigrationTakesNoWriteUntilItHasReadTheEx
 func TestAMigratingShardThatHearsOfAnotherStoreWaitsForItsTakeover(t *testing.T) {
 	t.Parallel()
 	c := migrating(t)
-	record := clone(c.Cluster())
+	record := table.CloneMessage(c.Cluster())
 	record.Version, record.Settings.Store.Endpoint = record.Version+1, "https://copy.invalid"
 	applyOne(c, &wire.Command{Op: &wire.Command_CopyCluster{CopyCluster: record}})
 	applyLines(t, c, fmt.Sprintf(`migration {tenure: %d last: true}`, c.Chain().GetTenure()))

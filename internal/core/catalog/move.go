@@ -90,16 +90,6 @@ func (c *Catalog) storeMayHaveMoved() bool {
 	return c.Settings().GetStoreMove() != nil || len(c.incarnations) > 1
 }
 
-// NeededFiles yields the path and the size of each file that is live, or that a backup names.
-func (im *Image) NeededFiles(yield func(string, uint64) bool) {
-	for path, bytes := range im.LiveSizes {
-		if !yield(path, bytes) {
-			return
-		}
-	}
-	im.KeptSizes(yield)
-}
-
 // LostUploads yields the path and the size of each file that waits for a salvage. Any goroutine may use it.
 func (c *Catalog) LostUploads() iter.Seq2[string, uint64] {
 	return uploadsOf(c.Settings().GetRoot(), salvage.get(c).GetLists())

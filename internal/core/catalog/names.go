@@ -2,16 +2,6 @@ package catalog
 
 import "github.com/quarrystone/tamp/internal/core/rules"
 
-// A folder is what a table's paths are made from.
-type folder struct {
-	root  string
-	table TableID
-}
-
-func (f folder) names() rules.Folder { return rules.Folder{Root: f.root, Table: f.table} }
-
-func (f folder) path(o Origin, name string) string { return f.names().Path(o, name) }
-
 // Folder returns the start of every path of the current incarnation. Other shards may have the same one.
 func (c *Catalog) Folder() string {
 	return string(rules.AppendIncarnationFolder(nil, c.Settings().GetRoot(), c.Incarnation()))

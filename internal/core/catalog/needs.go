@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -69,7 +70,7 @@ func (c *Catalog) needs(s *step) {
 
 func (c *Catalog) needsOfRuns(table uint64, cell Cell, positions []uint64) {
 	if t := c.table(TableID(table)); t != nil && len(positions) > 0 {
-		t.runs.Touch(Span{Cell: cell, First: Position(positions[0]), Last: Position(positions[len(positions)-1])})
+		t.state.RunList.Touch(Span{Cell: cell, First: Position(positions[0]), Last: Position(positions[len(positions)-1])})
 	}
 }
 
@@ -79,7 +80,7 @@ func (c *Catalog) needsOfMergeStep(step *wire.MergeStep) {
 
 func (c *Catalog) needsOfSubmission(req *tampv1.SubmitJobRequest) {
 	if t, inputs := c.Table(req.GetTable()), req.GetInputs(); t != nil {
-		c.needsOfRuns(uint64(t.table), rules.CellOf(inputs[0]), []uint64{inputs[0].GetPosition(), inputs[len(inputs)-1].GetPosition()})
+		c.needsOfRuns(uint64(t.state.TableID), rules.CellOf(inputs[0]), []uint64{inputs[0].GetPosition(), inputs[len(inputs)-1].GetPosition()})
 	}
 }
 
@@ -105,7 +106,7 @@ func (c *Catalog) needsOfResult(result *wire.Result) {
 		c.triedWork += scan.work() - most
 		t.needsOfDropping(r.GetCells())
 		if scan.whole {
-			_ = t.checkRangeStart(r.GetCells())
+			_ = t.state.CheckRangeStart(r.GetCells())
 		}
 	}
 }
@@ -118,8 +119,8 @@ func (c *Catalog) needsOfAdding(t *Table, packed string) {
 
 // needsOfEnd is for a cell's next run. It has a Try of its own, so that the reads for many cells overlap.
 func (c *Catalog) needsOfEnd(t *Table, cell Cell) {
-	if cell = t.home(cell); !t.runs.HasSlab(cell) && !c.pager.Full() {
-		c.pager.Try(func() { t.runs.Touch(endOf(cell)) })
+	if cell = t.state.HomeCell(cell); !t.state.RunList.HasSlab(cell) && !c.pager.Full() {
+		c.pager.Try(func() { t.state.RunList.Touch(endOf(cell)) })
 	}
 }
 
@@ -160,7 +161,7 @@ func (c *Catalog) needsOfAlter(cmd *wire.Command) {
 	if req.GetDrop() != nil {
 		t.needsOfDropping(req.GetDrop())
 	}
-	if kept := t.home(Cell{Window: req.GetRetention().GetCutoff()}); req.GetRetention().GetSeconds() != 0 && kept.Window > t.lowestWindow {
+	if kept := t.state.HomeCell(Cell{Window: req.GetRetention().GetCutoff()}); req.GetRetention().GetSeconds() != 0 && kept.Window > t.state.LowestWindow {
 		t.needsOfDropping(&tampv1.Cells{MaxWindow: new(kept.Window - 1)})
 	}
 }
@@ -184,35 +185,35 @@ func (c *Catalog) needsOfTidy(id uint64) {
 		c.pager.Postpone()
 	} else if t := c.table(TableID(id)); t != nil {
 		budget := tidyOldRunsPerEntry
-		for _, m := range t.runs.Marks {
+		for _, m := range t.state.RunList.Marks {
 			budget = t.needsOfMark(m, budget)
 		}
 	}
 }
 
 func (t *Table) needsOfDropping(cells *tampv1.Cells) {
-	t.needsOfMark(runstore.Mark{Cells: cells, Through: t.lastPosition, Next: runstore.FirstPlaceIn(cells)}, tidyRunsPerEntry)
+	t.needsOfMark(runstore.Mark{Cells: cells, Through: t.state.LastPosition, Next: runstore.FirstPlaceIn(cells)}, tidyRunsPerEntry)
 }
 
 // needsOfMark goes at least as far as tidyMark would, and returns what is left of the budget.
 func (t *Table) needsOfMark(m runstore.Mark, budget int) int {
-	for end := (runstore.StretchEnd{Next: m.Next, More: true}); end.More && budget > 0; budget -= tidySeekCost {
+	for end := (runstore.StretchEnd{Next: m.Next, More: true}); end.More && budget > 0; budget -= table.TidySeekCost {
 		var (
 			first, last Place
 			filesOver   uint64 // A step that has begun is finished.
 		)
-		end = t.runs.Stretch(m.Cells, m.Through, end.Next, func(run *Run) bool {
+		end = t.state.RunList.Stretch(m.Cells, m.Through, end.Next, func(run *Run) bool {
 			first, last = cmp.Or(first, run.Place), run.Place
 			files := run.Facts().Files
 			if budget <= 0 {
 				filesOver += files
 			}
-			budget -= tidyCost(files)
+			budget -= table.TidyCost(files)
 			return filesOver < tidyStepFiles+files
 		})
 		if first.Position != 0 {
-			t.runs.Touch(first.Span())
-			t.runs.Touch(endOf(last.Cell))
+			t.state.RunList.Touch(first.Span())
+			t.state.RunList.Touch(endOf(last.Cell))
 		}
 	}
 	return budget

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -16,15 +17,15 @@ func (c *Catalog) addColumns(t *Table, columns *wire.NewColumns) string {
 	switch {
 	case c.Level() < wire.Level5:
 		return "the table's shard has yet to reach level 5, which columns in a commit need"
-	case t.spec.GetFormat() != parquetFormat:
+	case t.state.Spec.GetFormat() != table.ParquetFormat:
 		return "only a Parquet table has columns"
-	case columns.GetFormatOptions() == t.spec.GetFormatOptions() && columns.GetSchema() == t.spec.GetSchema():
+	case columns.GetFormatOptions() == t.state.Spec.GetFormatOptions() && columns.GetSchema() == t.state.Spec.GetSchema():
 		return ""
-	case columns.GetExtends() != rules.HashOfDeclaration(t.spec):
+	case columns.GetExtends() != rules.HashOfDeclaration(t.state.Spec):
 		return "the table's columns changed after these files were written for them"
 	}
 	alter := &tampv1.AlterTableRequest{
-		Table: t.spec.GetName(), Id: uint64(t.table), Revision: t.revision, FormatOptions: columns.GetFormatOptions(), Schema: columns.GetSchema(),
+		Table: t.state.Spec.GetName(), Id: uint64(t.state.TableID), Revision: t.state.Revision, FormatOptions: columns.GetFormatOptions(), Schema: columns.GetSchema(),
 	}
 	outcome := c.applyAndRemember(&wire.Command{
 		Op: &wire.Command_AlterTable{AlterTable: alter}, Extends: &wire.TableRevision{Table: alter.Id, Revision: alter.Revision},

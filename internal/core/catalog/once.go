@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -56,12 +57,12 @@ func (c *Catalog) claimKey(owner uint64, req *tampv1.ClaimKeyRequest) *wire.Outc
 	l, _, answer := c.findLease(owner, wire.TokenOf(req.GetToken()))
 	if l == nil {
 		return answer
-	} else if l.kind != wire.LeaseKind_LEASE_KIND_INGEST || l.table.spec.GetName() != req.GetTable() {
+	} else if l.kind != wire.LeaseKind_LEASE_KIND_INGEST || l.table.state.Spec.GetName() != req.GetTable() {
 		return invalid("the token is not that of an ingest in this table")
 	}
 	l = c.keepOpen(l)
 	keys := onceKeys.of(c)
-	claim := &wire.ClaimedKey{Table: uint64(l.table.table), Key: req.GetKey(), UnixMs: req.GetUnixMs(), Incarnation: c.Incarnation(), Counter: l.counter, ClaimedMs: c.timeMs}
+	claim := &wire.ClaimedKey{Table: uint64(l.table.state.TableID), Key: req.GetKey(), UnixMs: req.GetUnixMs(), Incarnation: c.Incarnation(), Counter: l.counter, ClaimedMs: c.timeMs}
 	tooOld := verdictOutcome(tampv1.VerdictKind_VERDICT_KIND_TOO_OLD, 0, "the shard no longer knows whether an ingest committed under this key")
 	switch earlier := keys.last[tableKey{claim.Table, claim.Key}]; {
 	case earlier == nil:
@@ -92,7 +93,7 @@ func hashOfClaim(k *wire.ClaimedKey) uint64 {
 	if k == nil {
 		return 0
 	}
-	return mix(k.Table, k.Key, uint64(k.UnixMs), uint64(k.Incarnation), k.Counter, uint64(k.ClaimedMs))
+	return table.Mix(k.Table, k.Key, uint64(k.UnixMs), uint64(k.Incarnation), k.Counter, uint64(k.ClaimedMs))
 }
 
 func (k *claimedKeys) add(claim *wire.ClaimedKey) {

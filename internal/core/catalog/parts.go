@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/quarrystone/tamp/internal/core/table"
 )
 
 // A part is a piece of the replicated state that looks after itself, so that a new one needs only a file of its own.
@@ -93,7 +95,7 @@ func (c *Catalog) loadParts(r *snapshotReader) error {
 func (c *Catalog) digestOfParts() (sum uint64) {
 	for name, index := range partByName {
 		if digest := c.parts[index].digest(&c.digests); digest != 0 {
-			sum += mix(xxhash.Sum64String(name), digest)
+			sum += table.Mix(xxhash.Sum64String(name), digest)
 		}
 	}
 	return sum

@@ -126,9 +126,9 @@ func (c *Catalog) fetchRecords(s *step) {
 	switch {
 	case t == nil:
 	case s.Grant != nil || s.job != nil:
-		prefetch.Fields(&t.reserved, &t.garbage)
+		prefetch.Fields(&t.reserved, &t.state.Garbage)
 	default:
-		prefetch.Fields(&t.image, &t.runs)
+		prefetch.Fields(&t.image, &t.state.RunList)
 	}
 }
 
@@ -151,7 +151,7 @@ func (c *Catalog) fetchContents(s *step) {
 	default:
 		const factsBytes = 32
 		s.slab.FetchRoom(len(s.result.Runs) + factsBytes)
-		prefetch.Object(t.retention)
+		prefetch.Object(t.state.Retention)
 		c.observer.Prefetch(s.slab.CellHash())
 	}
 }
@@ -159,10 +159,10 @@ func (c *Catalog) fetchContents(s *step) {
 func (c *Catalog) fetchJob(s *step) {
 	j, t := s.job, s.job.Table
 	// A job's result need not name its cell, so its slab is a pass behind.
-	s.slab = runstore.FetchOf(uint64(t.table), j.spans[0].Cell)
+	s.slab = runstore.FetchOf(uint64(t.state.TableID), j.spans[0].Cell)
 	c.slabPool.FetchSlot(&s.slab)
 	runstore.Prefetch(j.inputs)
-	t.garbage.PrefetchEnd()
+	t.state.Garbage.PrefetchEnd()
 	prefetch.String(j.build)
 	prefetch.Slice(t.jobList[len(t.jobList)-1:])
 	prefetch.Object(&t.jobList[j.listed])

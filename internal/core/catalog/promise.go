@@ -3,6 +3,7 @@ package catalog
 import (
 	"time"
 
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -23,7 +24,7 @@ func init() {
 func (c *Catalog) MayPromiseDelay() bool { return promise.get(c).GetMade() }
 
 func (c *Catalog) promiseDelay(bool) *wire.Outcome {
-	next := clone(promise.get(c))
+	next := table.CloneMessage(promise.get(c))
 	next.Made = true
 	promise.set(c, next)
 	return &wire.Outcome{}
@@ -36,7 +37,7 @@ func (c *Catalog) promisedUntilMs(toldMs int64) int64 {
 
 // oweDelay remembers a reader that was told the delay by this time, and of which the shard has no other record.
 func (c *Catalog) oweDelay(toldMs int64) {
-	next := clone(promise.get(c))
+	next := table.CloneMessage(promise.get(c))
 	next.OwedUntilMs = max(next.OwedUntilMs, c.promisedUntilMs(toldMs))
 	promise.set(c, next)
 }

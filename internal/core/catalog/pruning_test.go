@@ -9,6 +9,8 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/predicate"
 	"github.com/quarrystone/tamp/internal/core/segment"
+	"github.com/quarrystone/tamp/internal/core/table"
+	"github.com/quarrystone/tamp/internal/core/view/listing"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -43,8 +45,9 @@ func withHours(tenants, hours int, joining *tampv1.Joining) *Catalog {
 
 func TestSeekingListsWhatAVisitToEveryFileWould(t *testing.T) {
 	joining := &tampv1.Joining{Joined: []*tampv1.Joined{{Seconds: 4 * 3600, Before: 12 * 3600, Target: 20 * 3600, NextPartition: "4"}}}
-	r, image := rand.New(rand.NewPCG(1, 1)), withHours(14, 40, joining).Table("t").Image()
-	image.joining = joining
+	owner := withHours(14, 40, joining).Table("t")
+	owner.state.Joining = joining
+	r, image := rand.New(rand.NewPCG(1, 1)), owner.state.ImageWith(owner.state.RunList.Frozen())
 	var draw func(depth int) string
 	draw = func(depth int) string {
 		sign := []string{"=", "=", "!=", "<", "<=", ">", ">="}[r.IntN(7)]
@@ -69,13 +72,13 @@ func TestSeekingListsWhatAVisitToEveryFileWould(t *testing.T) {
 		}
 		pruner := prunerFor(t, []predicate.Kind{predicate.Exact, predicate.Bytes}[r.IntN(2)], where)
 		var got, want []uint64
-		image.List(request, func(run *tampv1.Run) bool {
+		listing.Runs(image, request, func(run *tampv1.Run) bool {
 			if pruner.Shows(run, run.GetFiles()[0]) {
 				want = append(want, run.GetPosition())
 			}
 			return true
 		})
-		Update{Image: image, Pruner: pruner}.Changes(request, nil, func(run *tampv1.Run) bool {
+		listing.Changes(table.Update{Image: image, Pruner: pruner}, request, nil, func(run *tampv1.Run) bool {
 			got = append(got, run.GetPosition())
 			return true
 		})
@@ -103,7 +106,7 @@ func TestAFilterReadsNoPageBetweenItsCells(t *testing.T) {
 	image := c.Table("t").Image()
 	count := func(where string) (runs, reads int) {
 		store.reads = 0
-		Update{Image: image, Pruner: prunerFor(t, predicate.Exact, where)}.Changes(&tampv1.ListFilesRequest{}, nil, func(*tampv1.Run) bool {
+		listing.Changes(table.Update{Image: image, Pruner: prunerFor(t, predicate.Exact, where)}, &tampv1.ListFilesRequest{}, nil, func(*tampv1.Run) bool {
 			runs++
 			return true
 		})

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -50,9 +51,9 @@ func (c *Catalog) changePurges() *wire.Purges {
 // StoreMark changes whenever the store may have got back objects that were deleted from it: at a move, a cold start, a
 // recovery, and a rollback that any shard has noticed. A search of the store counts only for as long as this stays the same.
 func (c *Catalog) StoreMark() uint64 {
-	mark := mix(c.Purges().GetOutdated(), c.chain.GetEpoch().GetNumber(), c.firstCounter(), uint64(c.Incarnation()))
+	mark := table.Mix(c.Purges().GetOutdated(), c.chain.GetEpoch().GetNumber(), c.firstCounter(), uint64(c.Incarnation()))
 	for _, rollback := range c.chain.GetRollbacks() {
-		mark = mix(mark, rollback.GetMark())
+		mark = table.Mix(mark, rollback.GetMark())
 	}
 	return mark | 1
 }
@@ -122,12 +123,12 @@ func (c *Catalog) forgetDescriptions(t *Table, requests []uint64, erasure *wire.
 		}
 	}
 	if deletions.Abandoned != nil {
-		deletions.Abandoned = clone(deletions.Abandoned)
+		deletions.Abandoned = table.CloneMessage(deletions.Abandoned)
 		forgotten.takeFrom(deletions.Abandoned.Deletions)
 	}
-	c.forgetInReports(t.spec.GetName(), forgotten)
+	c.forgetInReports(t.state.Spec.GetName(), forgotten)
 	// The table is awake now, and its shelf still has the header with which it last slept.
-	c.shelves.set(t.table, "", false)
+	c.shelves.set(t.state.TableID, "", false)
 }
 
 // descriptions are those of the deletions that a purge forgets.
@@ -142,21 +143,21 @@ func (all descriptions) takeFrom(deletions []*tampv1.Deletion) {
 }
 
 // forgetInReports covers a deletion that a recovery lost or undid, and that was then repeated. That recovery's report has named it.
-func (c *Catalog) forgetInReports(table string, forgotten descriptions) {
+func (c *Catalog) forgetInReports(tableName string, forgotten descriptions) {
 	if len(c.Recovery().GetLastTakeover().GetReport().GetUndone()) > 0 {
 		c.changeRecovery(func(r *wire.Recovery) {
 			for _, undone := range r.LastTakeover.Report.Undone {
-				if undone.Table == table {
+				if undone.Table == tableName {
 					forgotten.takeFrom(undone.Deletions)
 				}
 			}
 		})
 	}
 	if kept := keptSalvage.get(c); len(kept.GetChanges()) > 0 {
-		kept = clone(kept)
+		kept = table.CloneMessage(kept)
 		for _, change := range kept.Changes {
 			for text := range forgotten {
-				if change.Table == table && strings.Contains(change.Description, "("+text+")") {
+				if change.Table == tableName && strings.Contains(change.Description, "("+text+")") {
 					change.Description = "the deletion of rows " + ForgottenDescription
 				}
 			}
@@ -200,7 +201,7 @@ func (c *Catalog) purgesAtCut(cut *wire.Cut) {
 	link := cut.GetName()
 	if n < len(next.Checkpoints) {
 		link = next.Checkpoints[n].Link
-		next.Outdated += flagBits(next.Checkpoints[len(next.Checkpoints)-1].Purge > purged)
+		next.Outdated += table.FlagBits(next.Checkpoints[len(next.Checkpoints)-1].Purge > purged)
 	}
 	if next.Checkpoints = slices.Clone(next.Checkpoints[max(0, n+1-maxCleanCheckpoints):n]); purged > 0 {
 		next.Checkpoints = append(next.Checkpoints, &wire.CleanCheckpoint{Purge: purged, Link: link})

@@ -5,10 +5,8 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/garbage"
 	"github.com/quarrystone/tamp/internal/core/hashtrie"
-	"github.com/quarrystone/tamp/internal/core/pager"
-	"github.com/quarrystone/tamp/internal/core/queue"
-	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/core/segment"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -21,52 +19,12 @@ const (
 	ledgerOwner  = hashtrie.Owner
 )
 
-func (t *tableState) queues() [4]*queue.Queue {
-	return [...]*queue.Queue{t.garbage.Queue(), t.unneeded.Queue(), &t.kept.lingering.Queue, &t.kept.recent.Queue}
-}
-
-// openQueues leaves them empty unless the header is a stored one.
-func (t *tableState) openQueues(h *wire.TableHeader, p *pager.Pager) {
-	t.garbage, t.unneeded = garbage.Resume(p, h.GetCollected(), h.GetHeld()), garbage.Resume(p, h.GetReleased(), nil)
-	t.kept = keptFiles{lingering: keptQueue{Queue: queue.New(p, 0)}, recent: keptQueue{Queue: queue.New(p, 0)}}
-	if r := runstore.NewReader(string(h.GetStoredQueues())); r.More() {
-		t.garbage.Open(&r)
-		t.unneeded.Open(&r)
-		t.kept.open(&r)
-	}
-}
-
-func (t *tableState) storedQueues() []byte {
-	for _, q := range t.queues() {
-		if q.Len() > 0 {
-			return t.kept.appendRoot(t.unneeded.AppendRoot(t.garbage.AppendRoot(make([]byte, 0, 256))))
-		}
-	}
-	return nil
-}
-
-func (im *Image) freezeQueues(view pager.View) {
-	for _, q := range im.queues() {
-		q.Freeze(view)
-	}
-}
-
-// queuesSaved reports whether the table's stored header leads to all that has left it.
-func (t *tableState) queuesSaved() bool {
-	for _, q := range t.queues() {
-		if !q.Saved() {
-			return false
-		}
-	}
-	return true
-}
-
 func (c *Catalog) saveQueues(t *Table, work int) int {
-	if !t.queuesSaved() {
+	if !t.state.QueuesSaved() {
 		c.dropImage(t)
 	}
-	for _, q := range t.queues() {
-		work = q.Save(uint64(t.table), work)
+	for _, q := range t.state.Queues() {
+		work = q.Save(uint64(t.state.TableID), work)
 	}
 	return work
 }
@@ -78,18 +36,18 @@ func (c *Catalog) relieve(t *Table) {
 	}
 }
 
-func (w *snapshotWriter) queues(im *Image) {
+func (w *snapshotWriter) queues(im *table.Image) {
 	writeAll := func(l *garbage.Log) {
 		for _, packed := range l.Packed {
 			w.string(packed)
 		}
 		w.string("")
 	}
-	if writeAll(&im.garbage); im.importedRuns > 0 {
-		writeAll(&im.unneeded)
+	if writeAll(im.Garbage()); im.ImportedRuns() > 0 {
+		writeAll(im.UnneededLog())
 	}
-	for k := range im.kept.all {
-		w.message(&wire.KeptRuns{First: k.first, Last: k.last, Record: []byte(k.record)})
+	for k := range im.Kept().All {
+		w.message(&wire.KeptRuns{First: k.First, Last: k.Last, Record: []byte(k.Record)})
 	}
 }
 
@@ -105,21 +63,21 @@ func (c *Catalog) loadQueues(t *Table, h *wire.TableHeader, r *snapshotReader) {
 			}
 		}
 	}
-	if readAll(&t.garbage); t.importedRuns > 0 {
-		readAll(&t.unneeded)
+	if readAll(&t.state.Garbage); t.state.ImportedRuns > 0 {
+		readAll(&t.state.UnneededLog)
 	}
-	readKept := func(q *keptQueue, n uint64) {
+	readKept := func(q *table.KeptQueue, n uint64) {
 		r.repeat(n, func(r *snapshotReader) error {
 			saved := &wire.KeptRuns{}
 			r.message(saved)
-			if t.kept.add(q, keptRuns{saved.GetFirst(), saved.GetLast(), string(saved.GetRecord())}); q.Last()%recordsPerRelief == 0 {
+			if t.state.Kept.Add(q, table.KeptRuns{First: saved.GetFirst(), Last: saved.GetLast(), Record: string(saved.GetRecord())}); q.Last()%recordsPerRelief == 0 {
 				c.relieve(t)
 			}
 			return nil
 		})
 	}
-	readKept(&t.kept.lingering, h.GetKept())
-	readKept(&t.kept.recent, h.GetKeptRecently())
+	readKept(&t.state.Kept.Lingering, h.GetKept())
+	readKept(&t.state.Kept.Recent, h.GetKeptRecently())
 }
 
 func (c *Catalog) moveQueued(owner uint64, at segment.Ref, item string) {
@@ -128,7 +86,7 @@ func (c *Catalog) moveQueued(owner uint64, at segment.Ref, item string) {
 		return
 	}
 	if t := c.wakeBriefly(TableID(owner)); t != nil {
-		for _, q := range t.queues() {
+		for _, q := range t.state.Queues() {
 			if q.Move(owner, at, item) {
 				c.noteUnsaved(t)
 				return
@@ -139,7 +97,7 @@ func (c *Catalog) moveQueued(owner uint64, at segment.Ref, item string) {
 
 func (c *Catalog) eachQueuedRef(visit func(segment.Ref)) {
 	for t := range c.TablesAfter(0) {
-		for _, q := range t.queues() {
+		for _, q := range t.state.Queues() {
 			q.EachRef(visit)
 		}
 	}

@@ -17,6 +17,8 @@ import (
 	"github.com/quarrystone/tamp/internal/core/pager"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/segment"
+	"github.com/quarrystone/tamp/internal/core/table"
+	"github.com/quarrystone/tamp/internal/core/view/collect"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -39,11 +41,11 @@ func (s *scrambler) housework(c *backedUp) (commands []*wire.Command) {
 			c.ofChain(&wire.ChainStep{Step: &wire.ChainStep_Agreed{Agreed: &wire.LinkDigest{Count: c.Chain().GetNamed()}}}),
 		}
 	case n < 24:
-		through := t.garbage.Collected() + s.Uint64N(6)
-		report := &wire.Collected{Table: uint64(t.table), Incarnation: c.Incarnation(), Through: through, Hold: []uint64{through - s.Uint64N(9)}, Freed: []uint64{s.Uint64N(through + 1)}}
+		through := t.state.Garbage.Collected() + s.Uint64N(6)
+		report := &wire.Collected{Table: uint64(t.state.TableID), Incarnation: c.Incarnation(), Through: through, Hold: []uint64{through - s.Uint64N(9)}, Freed: []uint64{s.Uint64N(through + 1)}}
 		return []*wire.Command{{Op: &wire.Command_Collected{Collected: report}}}
 	case n < 25:
-		req := &tampv1.ReleaseUnneededRequest{Id: uint64(t.table), Through: t.unneeded.Collected() + s.Uint64N(3)}
+		req := &tampv1.ReleaseUnneededRequest{Id: uint64(t.state.TableID), Through: t.state.UnneededLog.Collected() + s.Uint64N(3)}
 		return []*wire.Command{{Op: &wire.Command_ReleaseUnneeded{ReleaseUnneeded: req}}}
 	case n < 29:
 		return []*wire.Command{{Op: &wire.Command_TakeBlock{TakeBlock: &tampv1.TakeBlockRequest{Count: 200}}}}
@@ -71,7 +73,7 @@ func TestQueuesAndVerdictsOnDiskGiveTheSameOutcomesAndNeverWait(t *testing.T) {
 			for _, cmd := range entry.Commands {
 				r.until(func() bool { return r.ReadyFor(cmd.Step()) })
 			}
-			cold := r.Apply(clone(entry))
+			cold := r.Apply(table.CloneMessage(entry))
 			for i, outcome := range c.Apply(entry) {
 				if outcome.GetLease() != nil && outcome.GetLease().GetBlockTokens() == 0 {
 					s.leases = append(s.leases, outcome)
@@ -106,7 +108,7 @@ func TestQueuesAndVerdictsOnDiskGiveTheSameOutcomesAndNeverWait(t *testing.T) {
 func noteCoverage(c *Catalog, seen map[string]bool) {
 	for t := range c.TablesAfter(0) {
 		for i, name := range []string{"garbage", "unneeded", "lingering", "recent"} {
-			if t.queues()[i].Dropped() > 0 {
+			if t.state.Queues()[i].Dropped() > 0 {
 				seen[name] = true
 			}
 		}
@@ -130,7 +132,7 @@ func withGarbageOnDisk(t *testing.T) *coldReplica {
 			r.addGarbage(r.Table("busy"), nil, 0, 0, Successor{})
 		}
 		r.sweep()
-		r.collected(&wire.Collected{Table: uint64(r.Table("busy").table), Incarnation: 1, Through: r.Table("busy").garbage.Last()})
+		r.collected(&wire.Collected{Table: uint64(r.Table("busy").state.TableID), Incarnation: 1, Through: r.Table("busy").state.Garbage.Last()})
 		r.clean()
 		r.clean()
 	}
@@ -173,7 +175,7 @@ func TestAFailedReadMakesNoFileAnOrphan(t *testing.T) {
 		var orphans []string
 		err := func() (err error) {
 			defer pager.Catch(&err)
-			orphans = r.Sweep([]TableID{rules.MaxShards}).Orphans(paths)
+			orphans = collect.NewSweep(r.Sweep([]TableID{rules.MaxShards})).Orphans(paths)
 			return nil
 		}()
 		if !errors.Is(err, segment.ErrDamaged) || len(orphans) > 0 || len(paths) != 600 {
@@ -191,13 +193,13 @@ func TestARemovalThatADoorHasLocatedReadsNoGarbageOnTheLoop(t *testing.T) {
 		c.do(c.beginIngest(1))
 		path := slices.Collect(c.Table("t").Known)[0]
 		for range 100 {
-			names := garbage.AppendFile(nil, imported, "input")
+			names := garbage.AppendFile(nil, table.ImportedOrigin, "input")
 			c.addGarbage(c.Table("t"), names, 1, 1, Successor{From: Origin{Incarnation: 1, Counter: 1}, At: Place{Position: 1}})
 			r.sweep()
 		}
 		r.restart()
 		removal := &tampv1.FileRemoval{Path: path}
-		req := &tampv1.AlterTableRequest{Table: "t", Id: rules.MaxShards, Revision: r.Table("t").revision, Remove: removal}
+		req := &tampv1.AlterTableRequest{Table: "t", Id: rules.MaxShards, Revision: r.Table("t").state.Revision, Remove: removal}
 		cmd := &wire.Command{Op: &wire.Command_AlterTable{AlterTable: req}}
 		if located == 1 {
 			removal.In, cmd.FoundInputs = r.Table("t").Image().Locate(removal)
@@ -225,7 +227,7 @@ func TestARemovalThatADoorHasLocatedReadsLittleOfADeepCell(t *testing.T) {
 		path := slices.Collect(c.Table("t").Known)[5000]
 		r.restart()
 		removal := &tampv1.FileRemoval{Path: path, Force: force}
-		req := &tampv1.AlterTableRequest{Table: "t", Id: rules.MaxShards, Revision: r.Table("t").revision, Remove: removal}
+		req := &tampv1.AlterTableRequest{Table: "t", Id: rules.MaxShards, Revision: r.Table("t").state.Revision, Remove: removal}
 		cmd := &wire.Command{Op: &wire.Command_AlterTable{AlterTable: req}}
 		removal.In, cmd.FoundInputs = r.Table("t").Image().Locate(removal)
 		r.until(func() bool { return r.ReadyFor(cmd.Step()) })
@@ -303,7 +305,7 @@ func BenchmarkTenMinutesOfGarbageAndVerdicts(b *testing.B) {
 					n := zipf.Uint64()
 					t := r.table(r.tableID(n + 1))
 					r.addGarbage(t, names, 10, 10, Successor{})
-					reports[i][n] = t.garbage.Last()
+					reports[i][n] = t.state.Garbage.Last()
 					for range 11 {
 						r.lastCounter++
 						r.verdicts.record(r.lastCounter, committedVerdict(1, 1), 0)

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/view/listing"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -71,7 +72,7 @@ func (s *scrambler) result(lease *wire.Outcome, t *Table) *wire.Command {
 	prefix := rules.Prefix("tamp", TableID(lease.GetTableId()), req.GetToken())
 	inputs := Unpack(lease.GetPackedInputs(), "tamp", TableID(lease.GetTableId()))
 	if quarantined := pickOne(s, s.c.WaitingJobs()); len(inputs) == 0 && quarantined != nil && s.IntN(3) == 0 {
-		inputs = Unpack(quarantined.inputs, "tamp", quarantined.Table.table)
+		inputs = Unpack(quarantined.inputs, "tamp", quarantined.Table.state.TableID)
 		req.Replaces = inputs[0].GetFiles()[0].GetPath()
 	}
 	if len(inputs) == 0 {
@@ -83,7 +84,7 @@ func (s *scrambler) result(lease *wire.Outcome, t *Table) *wire.Command {
 			req.Producer, req.Sequence = "p", uint64(s.paths)
 		}
 		if s.IntN(8) == 0 {
-			req.Replace = &tampv1.Replacement{TableId: uint64(t.table), Incarnation: s.c.Incarnation(), Cells: s.cells(), Version: new(uint64(t.version))}
+			req.Replace = &tampv1.Replacement{TableId: uint64(t.state.TableID), Incarnation: s.c.Incarnation(), Cells: s.cells(), Version: new(uint64(t.state.Version))}
 			for _, v := range t.scanCells(req.Replace.Cells, 1000, 1000).versions {
 				req.Replace.Read = append(req.Replace.Read, &tampv1.CellVersion{Window: v.Window, Written: uint64(v.written)})
 			}
@@ -122,8 +123,8 @@ func (s *scrambler) command() *wire.Command {
 	}
 	var runs []*tampv1.Run
 	var positions []uint64
-	id, window := uint64(t.table), t.home(Cell{Window: s.Int64N(2 + s.moreWindows)}).Window
-	t.Image().List(&tampv1.ListFilesRequest{MinWindow: &window, MaxWindow: &window}, func(run *tampv1.Run) bool {
+	id, window := uint64(t.state.TableID), t.state.HomeCell(Cell{Window: s.Int64N(2 + s.moreWindows)}).Window
+	listing.Runs(t.Image(), &tampv1.ListFilesRequest{MinWindow: &window, MaxWindow: &window}, func(run *tampv1.Run) bool {
 		if s.IntN(6) > 0 {
 			runs, positions = append(runs, run), append(positions, run.GetPosition())
 		}
@@ -131,7 +132,7 @@ func (s *scrambler) command() *wire.Command {
 	})
 	lease, path := pickOne(s, s.leases[max(0, len(s.leases)-6):]), pickOne(s, pickOne(s, runs).GetFiles()).GetPath()
 	job := pickOne(s, s.c.allJobs())
-	alter := &tampv1.AlterTableRequest{Table: name, Id: id, Revision: t.revision}
+	alter := &tampv1.AlterTableRequest{Table: name, Id: id, Revision: t.state.Revision}
 	switch n := s.IntN(100); {
 	case n < 18:
 		return &wire.Command{Op: &wire.Command_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: name}}}
@@ -141,7 +142,7 @@ func (s *scrambler) command() *wire.Command {
 		g := &wire.Grant{Table: id, Window: window, Positions: positions, Call: s.Uint64(), Round: pickOne(s, []*wire.MergeRound{nil, s.round(runs)})}
 		return &wire.Command{Op: &wire.Command_Grant{Grant: g}}
 	case n < 73 && job != nil:
-		return &wire.Command{Op: &wire.Command_Grant{Grant: &wire.Grant{Table: uint64(job.Table.table), Job: uint64(job.ID), Call: s.Uint64()}}}
+		return &wire.Command{Op: &wire.Command_Grant{Grant: &wire.Grant{Table: uint64(job.Table.state.TableID), Job: uint64(job.ID), Call: s.Uint64()}}}
 	case n < 79:
 		step := &wire.MergeStep{Table: id, Merge: uint64(pickOne(s, s.c.Merges()).ID()), Window: window, Positions: positions, Round: s.round(runs)}
 		return &wire.Command{Op: &wire.Command_MergeStep{MergeStep: step}}

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/core/table"
+	"github.com/quarrystone/tamp/internal/core/view/listing"
 	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -15,7 +17,7 @@ import (
 
 func TestATableWithOldDefaultsRefusesARangeThatVeryLikelyStartsInsideAWindow(t *testing.T) {
 	t.Parallel()
-	const midnight, minute, hour, day = 1_799_366_400, minuteSeconds, hourSeconds, daySeconds
+	const midnight, minute, hour, day = 1_799_366_400, table.MinuteSeconds, table.HourSeconds, table.DaySeconds
 	const accepted = -1
 	for name, test := range map[string]struct {
 		retention     string
@@ -68,7 +70,7 @@ func TestATableWithOldDefaultsRefusesARangeThatVeryLikelyStartsInsideAWindow(t *
 				applyLines(t, c, fmt.Sprintf(`alter_table {table: "t" id: 64 retention {seconds: 1 cutoff: 1 %s}}`, test.retention))
 			}
 			filter := &tampv1.ListFilesRequest{MinWindow: new(midnight + test.start)}
-			doubt, err := c.Table("t").ImageFor(filter).JudgeListing(filter)
+			doubt, err := listing.Judge(c.Table("t").ImageFor(filter), filter)
 			if test.doubted {
 				if err != nil || doubt == "" {
 					t.Errorf("got %v, and the doubt %q", err, doubt)
@@ -87,11 +89,11 @@ func withWindows(t *testing.T, from int64, windows []int64) *Catalog {
 	return addWindows(t, NewAtLevel(wire.Level4, 0, 1, nil), from, windows)
 }
 
-func withOldDefaults(image *Image) *Image {
-	old := *image
-	old.spec = clone(old.spec)
-	old.spec.SafeDefaults = false
-	return &old
+func withOldDefaults(t *Table) *table.Image {
+	old := t.state
+	old.Spec = table.CloneMessage(old.Spec)
+	old.Spec.SafeDefaults = false
+	return old.ImageWith(t.state.RunList.Frozen())
 }
 
 func addWindows(t *testing.T, c *Catalog, from int64, windows []int64) *Catalog {
@@ -103,25 +105,25 @@ func addWindows(t *testing.T, c *Catalog, from int64, windows []int64) *Catalog 
 }
 
 func TestTheStartsOfJoinedWindowsShowNoLength(t *testing.T) {
-	const midnight, joined = 1_799_366_400, 4 * hourSeconds
+	const midnight, joined = 1_799_366_400, 4 * table.HourSeconds
 	c := NewAtLevel(wire.Level4, 0, 1, nil)
 	applyLines(t, c, `create_table {spec {name: "t" format: "f"}}`, "take_block {count: 3}",
 		fmt.Sprintf(`alter_table {table: "t" joining {steps {seconds: %d} keys_decide_windows: true}}`, joined))
 	for i := range 3 {
 		applyLines(t, c, fmt.Sprintf(`commit {#%d@0 runs {window: %d file(%[1]d, a, 1, a, z)}}`, 2+i, midnight+i*joined))
 	}
-	hour := &tampv1.ListFilesRequest{MinWindow: new(int64(midnight + 2*joined + hourSeconds))}
-	if _, err := c.Table("t").ImageFor(hour).JudgeListing(hour); err != nil {
+	hour := &tampv1.ListFilesRequest{MinWindow: new(int64(midnight + 2*joined + table.HourSeconds))}
+	if _, err := listing.Judge(c.Table("t").ImageFor(hour), hour); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestAnotherPartitionsWindowsExcuseNoStart(t *testing.T) {
 	const midnight = 1_799_366_400
-	c := withWindows(t, midnight, []int64{-daySeconds, 0})
-	applyLines(t, c, fmt.Sprintf(`commit {#4@0 runs {partition: "other" window: %d file(4, a, 1, a, z)}}`, midnight+5*hourSeconds))
-	filter := &tampv1.ListFilesRequest{Partition: new(""), MinWindow: new(int64(midnight + 5*hourSeconds))}
-	if _, err := c.Table("t").ImageFor(filter).JudgeListing(filter); err == nil {
+	c := withWindows(t, midnight, []int64{-table.DaySeconds, 0})
+	applyLines(t, c, fmt.Sprintf(`commit {#4@0 runs {partition: "other" window: %d file(4, a, 1, a, z)}}`, midnight+5*table.HourSeconds))
+	filter := &tampv1.ListFilesRequest{Partition: new(""), MinWindow: new(int64(midnight + 5*table.HourSeconds))}
+	if _, err := listing.Judge(c.Table("t").ImageFor(filter), filter); err == nil {
 		t.Error("a listing of one partition may start inside its day")
 	}
 	applyLines(t, c, `alter_table {table: "t" id: 64 retention {window_seconds: 86400}}`)
@@ -134,8 +136,8 @@ func TestAnotherPartitionsWindowsExcuseNoStart(t *testing.T) {
 func twoZones(t *testing.T) (*Catalog, int64) {
 	const midnight = 1_799_366_400
 	c := withWindows(t, midnight, []int64{0})
-	applyLines(t, c, fmt.Sprintf(`commit {#4@0 runs {partition: "other" window: %d file(4, a, 1, a, z)}}`, midnight+5*hourSeconds))
-	return c, midnight + 5*hourSeconds
+	applyLines(t, c, fmt.Sprintf(`commit {#4@0 runs {partition: "other" window: %d file(4, a, 1, a, z)}}`, midnight+5*table.HourSeconds))
+	return c, midnight + 5*table.HourSeconds
 }
 
 func TestADeclaredWindowThatMayReachAStartIsNamed(t *testing.T) {
@@ -165,7 +167,7 @@ func monthlyGrid(months int) windowGrid {
 
 func judgeStart(c *Catalog, start int64) (doubt string, err error) {
 	filter := &tampv1.ListFilesRequest{MinWindow: &start}
-	return c.Table("t").ImageFor(filter).JudgeListing(filter)
+	return listing.Judge(c.Table("t").ImageFor(filter), filter)
 }
 
 // eachSparseTable calls visit with tables that have some of a grid's first 12 windows, and the numbers of those.
@@ -183,13 +185,13 @@ func eachSparseTable(t *testing.T, grid windowGrid, visit func(c *Catalog, numbe
 func TestNoStartInsideAnUndeclaredWindowPassesInSilence(t *testing.T) {
 	t.Parallel()
 	grids := []windowGrid{monthlyGrid(1), monthlyGrid(3), monthlyGrid(12)}
-	for _, length := range []int64{10, 420, hourSeconds, 6 * hourSeconds, daySeconds, 3 * daySeconds, weekSeconds, 30 * daySeconds} {
-		grids = append(grids, evenGrid(length, 0), evenGrid(length, 5*hourSeconds))
+	for _, length := range []int64{10, 420, table.HourSeconds, 6 * table.HourSeconds, table.DaySeconds, 3 * table.DaySeconds, listing.WeekSeconds, 30 * table.DaySeconds} {
+		grids = append(grids, evenGrid(length, 0), evenGrid(length, 5*table.HourSeconds))
 	}
 	for i, grid := range grids {
 		eachSparseTable(t, grid, func(c *Catalog, numbers []int) {
 			for _, n := range numbers {
-				for _, start := range []int64{grid(n) + 1, (grid(n) + grid(n+1)) / 2, max(grid(n)+1, grid(n+1)-daySeconds), grid(n+1) - 1} {
+				for _, start := range []int64{grid(n) + 1, (grid(n) + grid(n+1)) / 2, max(grid(n)+1, grid(n+1)-table.DaySeconds), grid(n+1) - 1} {
 					if doubt, err := judgeStart(c, start); doubt == "" && err == nil {
 						t.Fatalf("with windows %v of grid %d, a start %d s into window %d gives %q and %v", numbers, i, start-grid(n), n, doubt, err)
 					}
@@ -201,7 +203,7 @@ func TestNoStartInsideAnUndeclaredWindowPassesInSilence(t *testing.T) {
 
 func TestNoStartOfAnHourIsRefusedHoweverFewHaveRows(t *testing.T) {
 	t.Parallel()
-	grid := evenGrid(hourSeconds, 0)
+	grid := evenGrid(table.HourSeconds, 0)
 	eachSparseTable(t, grid, func(c *Catalog, numbers []int) {
 		for n := range 24 {
 			if _, err := judgeStart(c, grid(n)); err != nil {
@@ -213,7 +215,7 @@ func TestNoStartOfAnHourIsRefusedHoweverFewHaveRows(t *testing.T) {
 
 func TestTwoWindowsInARowLetTheOthersStartsPass(t *testing.T) {
 	t.Parallel()
-	for _, length := range []int64{10, hourSeconds, 6 * hourSeconds, daySeconds, weekSeconds} {
+	for _, length := range []int64{10, table.HourSeconds, 6 * table.HourSeconds, table.DaySeconds, listing.WeekSeconds} {
 		grid := evenGrid(length, 0)
 		c := withWindows(t, 0, []int64{grid(0), grid(1), grid(20)})
 		for n := range 40 {
@@ -228,7 +230,7 @@ func TestTwoWindowsInARowLetTheOthersStartsPass(t *testing.T) {
 func TestKnownBugUntilItHasTheSafeDefaultsATableOnlyWarnsOfARangeThatMayCutAWindow(t *testing.T) {
 	const firstDay = 1_799_366_400
 	var wrong error
-	if doubt, err := judgeStart(withWindows(t, firstDay, []int64{0}), firstDay+daySeconds/2); err == nil {
+	if doubt, err := judgeStart(withWindows(t, firstDay, []int64{0}), firstDay+table.DaySeconds/2); err == nil {
 		wrong = errors.New(doubt)
 	}
 	known.Bug(t, wrong)
@@ -239,9 +241,9 @@ func TestKnownBugAfterAJoinAListingOfOneHourIsRefused(t *testing.T) {
 	const day = 1_799_366_400
 	c := New(0, 1, nil)
 	applyLines(t, c, `create_table {spec {name: "t" format: "f"}}`, fmt.Sprintf(
-		`import {table: "t" id: 64 joining {keys_decide_windows: true joined {seconds: 86400 before: %d}} runs {window: %d old(a)}}`, day+daySeconds, day+hourSeconds))
-	hour := &tampv1.ListFilesRequest{MinWindow: new(int64(day + hourSeconds)), MaxWindow: new(int64(day + hourSeconds))}
-	_, err := c.Table("t").ImageFor(hour).JudgeListing(hour)
+		`import {table: "t" id: 64 joining {keys_decide_windows: true joined {seconds: 86400 before: %d}} runs {window: %d old(a)}}`, day+table.DaySeconds, day+table.HourSeconds))
+	hour := &tampv1.ListFilesRequest{MinWindow: new(int64(day + table.HourSeconds)), MaxWindow: new(int64(day + table.HourSeconds))}
+	_, err := listing.Judge(c.Table("t").ImageFor(hour), hour)
 	if err != nil && !strings.Contains(err.Error(), "are joined in one cell") {
 		t.Fatal(err)
 	}

@@ -7,12 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/core/table"
+	"github.com/quarrystone/tamp/internal/core/view/listing"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 func declareLength(t *testing.T, c *Catalog, seconds int64) {
-	applyLines(t, c, fmt.Sprintf(`alter_table {table: "t" id: 64 revision: %d retention {window_seconds: %d}}`, c.Table("t").revision, seconds))
+	applyLines(t, c, fmt.Sprintf(`alter_table {table: "t" id: 64 revision: %d retention {window_seconds: %d}}`, c.Table("t").state.Revision, seconds))
 }
 
 // Each partition has windows of its own length and zone, and the test knows where they end.
@@ -20,14 +22,14 @@ func TestNoRangeThatCutsAWindowIsListedInANewTable(t *testing.T) {
 	t.Parallel()
 	const midnight = 1_799_366_400
 	random := rand.New(rand.NewPCG(3, 4))
-	lengths := []int64{10, 420, hourSeconds, 6 * hourSeconds, daySeconds, weekSeconds, 30 * daySeconds}
+	lengths := []int64{10, 420, table.HourSeconds, 6 * table.HourSeconds, table.DaySeconds, listing.WeekSeconds, 30 * table.DaySeconds}
 	refused, passed := 0, 0
 	for range 300 {
 		c, unit := addWindows(t, New(0, 1, nil), 0, nil), []int64{1, 1, 1000, 1_000_000}[random.IntN(4)]
 		var windows [][2]int64
 		longest := int64(0)
 		for partition := range 1 + random.IntN(3) {
-			length, zone := lengths[random.IntN(len(lengths))], random.Int64N(3)*hourSeconds
+			length, zone := lengths[random.IntN(len(lengths))], random.Int64N(3)*table.HourSeconds
 			for _, n := range random.Perm(5)[:1+random.IntN(3)] {
 				start := midnight + zone + int64(n)*length
 				applyLines(t, c, fmt.Sprintf(`commit {#%d@0 runs {partition: "%d" window: %d file(%[1]d, a, 1, a, z)}}`, 2+len(windows), partition, start*unit))
@@ -63,8 +65,8 @@ func TestNoRangeThatCutsAWindowIsListedInANewTable(t *testing.T) {
 func TestEveryWindowsStartPassesOnceTheLengthIsDeclared(t *testing.T) {
 	t.Parallel()
 	for length, grid := range map[int64]windowGrid{
-		hourSeconds: evenGrid(hourSeconds, 0), daySeconds: evenGrid(daySeconds, 5*hourSeconds), weekSeconds: evenGrid(weekSeconds, 0),
-		31 * daySeconds: monthlyGrid(1), 92 * daySeconds: monthlyGrid(3), 366 * daySeconds: monthlyGrid(12),
+		table.HourSeconds: evenGrid(table.HourSeconds, 0), table.DaySeconds: evenGrid(table.DaySeconds, 5*table.HourSeconds), listing.WeekSeconds: evenGrid(listing.WeekSeconds, 0),
+		31 * table.DaySeconds: monthlyGrid(1), 92 * table.DaySeconds: monthlyGrid(3), 366 * table.DaySeconds: monthlyGrid(12),
 	} {
 		c := addWindows(t, New(0, 1, nil), 0, []int64{grid(0), grid(1), grid(3), grid(10)})
 		if _, err := judgeStart(c, grid(1)); err == nil || !strings.Contains(err.Error(), "--window-length") {
@@ -81,7 +83,7 @@ func TestEveryWindowsStartPassesOnceTheLengthIsDeclared(t *testing.T) {
 
 func TestTheCalendarAndCountersExcuseOnlyStartsThatCutNothing(t *testing.T) {
 	t.Parallel()
-	const midnight, hour, day = 1_799_366_400, hourSeconds, daySeconds
+	const midnight, hour, day = 1_799_366_400, table.HourSeconds, table.DaySeconds
 	march, april := time.Date(2027, 3, 1, 0, 0, 0, 0, time.UTC).Unix(), time.Date(2027, 4, 1, 0, 0, 0, 0, time.UTC).Unix()
 	for name, test := range map[string]struct {
 		length, from int64
@@ -117,7 +119,7 @@ func TestAReplacementFromInsideAWindowIsRefusedInAnOldTableToo(t *testing.T) {
 	for level, want := range map[uint32]int{wire.Level4: 2, wire.Level5: 1} {
 		c := withWindows(t, midnight, []int64{0})
 		applyOne(c, &wire.Command{Op: &wire.Command_CopyCluster{CopyCluster: &wire.ClusterRecord{Level: level}}})
-		applyLines(t, c, fmt.Sprintf(`commit {#3@0 runs {window: %d file(3, a, 1, a, z)} replace {table_id: 64 incarnation: 1 version: 1 cells {min_window: %[1]d}}}`, midnight+3*hourSeconds))
+		applyLines(t, c, fmt.Sprintf(`commit {#3@0 runs {window: %d file(3, a, 1, a, z)} replace {table_id: 64 incarnation: 1 version: 1 cells {min_window: %[1]d}}}`, midnight+3*table.HourSeconds))
 		if runs := int(c.Table("t").Info().GetRuns()); runs != want {
 			t.Errorf("at level %d the table has %d runs, want %d", level, runs, want)
 		}
@@ -157,12 +159,12 @@ func TestOnlyNewTablesAndClustersStartWithTheSafeDefaults(t *testing.T) {
 // The windows are of up to six hours. One starts at midnight, and one at 03:00.
 func TestOneWindowAloneIsRefusedIfItIsInsideAnother(t *testing.T) {
 	t.Parallel()
-	const midnight, hour = 1_799_366_400, hourSeconds
+	const midnight, hour = 1_799_366_400, table.HourSeconds
 	c := addWindows(t, New(0, 1, nil), midnight, []int64{0, 3 * hour})
 	declareLength(t, c, 6*hour)
 	for offset, passes := range map[int64]bool{-1: true, 0: true, hour: false, 3 * hour: true, 9*hour - 1: false, 9 * hour: true} {
 		filter := &tampv1.ListFilesRequest{MinWindow: new(midnight + offset), MaxWindow: new(midnight + offset)}
-		if _, err := c.Table("t").ImageFor(filter).JudgeListing(filter); (err == nil) != passes {
+		if _, err := listing.Judge(c.Table("t").ImageFor(filter), filter); (err == nil) != passes {
 			t.Errorf("the window %d s after midnight: got %v", offset, err)
 		}
 	}

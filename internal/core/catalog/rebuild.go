@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -17,12 +18,6 @@ import (
 
 // A status names at most this many unreadable tables of each shard.
 const namedUnreadable = 100
-
-// cellsAround returns the cells in which the live files of a listed cell may be stored.
-func (t *tableState) cellsAround(cell Cell) *tampv1.Cells {
-	cell = cell.Detached()
-	return t.Widened(&tampv1.Cells{Partition: &cell.Partition, MinWindow: &cell.Window, MaxWindow: &cell.Window})
-}
 
 // isRebuild is false below level 5, where members of the earlier release ignore the field.
 func (c *Catalog) isRebuild(req *wire.Result) bool {
@@ -56,19 +51,19 @@ type lostFile struct {
 func (l lostFile) file() *File { return &l.files[l.index] }
 
 func (t *Table) findLost(path string, cell Cell) (lost lostFile, found bool) {
-	lost = lostFile{path: path, run: t.liveRunWith(path, t.cellsAround(cell))}
+	lost = lostFile{path: path, run: t.state.LiveRunWith(path, t.state.CellsAround(cell))}
 	if lost.run.Record == "" {
 		return lost, false
 	}
 	lost.files = lost.run.AppendFiles(nil)
-	lost.index = slices.IndexFunc(lost.files, func(f File) bool { return t.path(f.Origin, f.Name) == path })
+	lost.index = slices.IndexFunc(lost.files, func(f File) bool { return t.state.Path(f.Origin, f.Name) == path })
 	return lost, true
 }
 
 // commitRebuild returns nil if the result's file has taken the place of the one that it names, and otherwise the answer.
 func (c *Catalog) commitRebuild(l *lease, req *wire.Result, from Origin) *wire.Outcome {
 	t, out, path := l.table, sumRuns(req.Runs), req.Rare.GetReplaces()
-	if out.runs != 1 || out.files != 1 || req.Producer != "" || req.Drops != (wire.Drops{}) {
+	if out.Runs != 1 || out.Files != 1 || req.Producer != "" || req.Drops != (wire.Drops{}) {
 		return invalid("a rebuild is one run of one file, with no producer and no drops")
 	}
 	run := runstore.First(req.Runs)
@@ -90,7 +85,7 @@ func (c *Catalog) commitRebuild(l *lease, req *wire.Result, from Origin) *wire.O
 	if fault := l.checkRefused(req); fault != nil {
 		return fault
 	}
-	if reason := t.noWrites(); reason != "" {
+	if reason := t.state.NoWrites(); reason != "" {
 		return c.endLate(l, reason)
 	}
 	c.standIn(t, lost, f, from, exact)
@@ -109,7 +104,7 @@ func (c *Catalog) standIn(t *Table, lost lostFile, f File, from Origin, sameRows
 		f.Flags, f.Folded = f.Flags|old.Flags&(runstore.Purged|runstore.HasFolded), old.Folded
 	}
 	*old = f
-	c.observer.Freed(t, run.Span(), c.replaceRuns(t, run.Span(), t.appendLive(nil, run.Place, run.Facts(), lost.files)))
+	c.observer.Freed(t, run.Span(), c.replaceRuns(t, run.Span(), t.state.AppendLive(nil, run.Place, run.Facts(), lost.files)))
 	if !sameRows {
 		c.noteWritten(t, run.Cell)
 		t.forgetCommits()
@@ -129,11 +124,11 @@ func (c *Catalog) needsOfRebuild(t *Table, req *wire.Result) {
 	}
 	for run := range runstore.Each(req.Runs) {
 		var spans []Span
-		for live := range t.liveRunsIn(t.cellsAround(run.Cell)) {
+		for live := range t.state.LiveRunsIn(t.state.CellsAround(run.Cell)) {
 			spans = append(spans, live.Span())
 		}
 		for _, s := range spans {
-			t.runs.Touch(s)
+			t.state.RunList.Touch(s)
 		}
 	}
 }
@@ -143,7 +138,7 @@ func (c *Catalog) needsOfRebuild(t *Table, req *wire.Result) {
 // the table has their rows already: the result must be just like the commit that it replays.
 func (c *Catalog) replayLost(l *lease, req *wire.Result, from Origin) bool {
 	t := l.table
-	if !c.mayBeReplayOfLost(req) || c.unreadableIndex(t) < 0 || req.Rare.GetColumns() != nil || t.noWrites() != "" || l.checkRefused(req) != nil {
+	if !c.mayBeReplayOfLost(req) || c.unreadableIndex(t) < 0 || req.Rare.GetColumns() != nil || t.state.NoWrites() != "" || l.checkRefused(req) != nil {
 		return false
 	}
 	type match struct {
@@ -161,7 +156,7 @@ func (c *Catalog) replayLost(l *lease, req *wire.Result, from Origin) bool {
 			}
 		}
 	}
-	difference, alike := t.producer(req.Producer).compare(req.Sequence, c.summaryOf(t, req))
+	difference, alike := t.state.FindProducer(req.Producer).Compare(req.Sequence, c.summaryOf(t, req))
 	if len(matches) == 0 || difference != "" || !alike && len(matches) < files {
 		return false
 	}
@@ -174,12 +169,12 @@ func (c *Catalog) replayLost(l *lease, req *wire.Result, from Origin) bool {
 
 // givenUpLike returns the path of a live file that was given up, is not taken, and has the rows of a token's file. It may be "".
 func (c *Catalog) givenUpLike(t *Table, cell Cell, like *File, from Origin, taken map[string]bool) string {
-	for run := range t.liveRunsIn(t.cellsAround(cell)) {
+	for run := range t.state.LiveRunsIn(t.state.CellsAround(cell)) {
 		for f := range run.EachFile() {
 			if f.Origin.Counter >= from.Counter || differenceFrom(f, like) != "" {
 				continue
 			}
-			if path := t.path(f.Origin, f.Name); !taken[path] && IsGivenUp(c.GivenUpFiles(), path) {
+			if path := t.state.Path(f.Origin, f.Name); !taken[path] && IsGivenUp(c.GivenUpFiles(), path) {
 				return path
 			}
 		}
@@ -196,12 +191,12 @@ func (c *Catalog) mayHaveLostRowsOf(t *Table, req *wire.Result) bool {
 	for run := range runstore.Each(req.Runs) {
 		for _, replayed := range run.AppendFiles(nil) {
 			overlapsLost, isThere := false, false
-			for live := range t.liveRunsIn(t.cellsAround(run.Cell)) {
+			for live := range t.state.LiveRunsIn(t.state.CellsAround(run.Cell)) {
 				for f := range live.EachFile() {
 					if f.MinKey > replayed.MaxKey || f.MaxKey < replayed.MinKey {
 						continue
 					}
-					lost := IsGivenUp(c.GivenUpFiles(), t.path(f.Origin, f.Name))
+					lost := IsGivenUp(c.GivenUpFiles(), t.state.Path(f.Origin, f.Name))
 					overlapsLost, isThere = overlapsLost || lost, isThere || !lost && differenceFrom(f, &replayed) == ""
 				}
 			}
@@ -216,13 +211,13 @@ func (c *Catalog) mayHaveLostRowsOf(t *Table, req *wire.Result) bool {
 // forgetCommits follows a loss of rows that any producer may have written. A replay of an earlier commit then hears that
 // its sequence is used, and never that it is a duplicate.
 func (t *Table) forgetCommits() {
-	for _, name := range t.producers.Keys() {
-		t.setProducer(name, producer{sequence: t.Sequence(name)})
+	for _, name := range t.state.ProducerMap.Keys() {
+		t.state.SetProducer(name, table.Producer{Sequence: t.Sequence(name)})
 	}
 }
 
 func (c *Catalog) unreadableIndex(t *Table) int {
-	return slices.IndexFunc(c.GivenUpFiles().GetUnreadable(), func(u *wire.Unreadable) bool { return u.Table == uint64(t.table) })
+	return slices.IndexFunc(c.GivenUpFiles().GetUnreadable(), func(u *wire.Unreadable) bool { return u.Table == uint64(t.state.TableID) })
 }
 
 // noteNoLongerListed follows the replacement or the removal of a live file, so that status need not wait for the next look at the store.
@@ -231,7 +226,7 @@ func (c *Catalog) noteNoLongerListed(t *Table, path string) {
 	if i < 0 || !IsGivenUp(c.GivenUpFiles(), path) {
 		return
 	}
-	g := clone(c.GivenUpFiles())
+	g := table.CloneMessage(c.GivenUpFiles())
 	if g.Unreadable[i].Files--; g.Unreadable[i].Files == 0 {
 		g.Unreadable = slices.Delete(g.Unreadable, i, i+1)
 	}
@@ -242,8 +237,8 @@ func (c *Catalog) noteNoLongerListed(t *Table, path string) {
 func (c *Catalog) describeUnreadable(s *tampv1.ShardStatus) {
 	s.UnreadableTables = nil
 	for _, u := range c.GivenUpFiles().GetUnreadable() {
-		if t := c.peek(TableID(u.Table)); t != nil && !t.dropped {
-			s.UnreadableTables = append(s.UnreadableTables, &tampv1.UnreadableTable{Name: t.spec.GetName(), MissingFiles: u.Files})
+		if t := c.peek(TableID(u.Table)); t != nil && !t.state.Dropped {
+			s.UnreadableTables = append(s.UnreadableTables, &tampv1.UnreadableTable{Name: t.state.Spec.GetName(), MissingFiles: u.Files})
 		}
 		if len(s.UnreadableTables) == namedUnreadable {
 			return

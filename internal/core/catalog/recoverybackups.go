@@ -14,7 +14,7 @@ func (c *Catalog) tagsAtRecovery() {
 	if c.Level() < wire.Level4 || c.chain.GetNamed() == 0 || UnregisteredTag(c.backups.Backups) == nil {
 		return
 	}
-	for _, h := range c.backups.change().Holds {
+	for _, h := range c.backups.Change().Holds {
 		h.Recovery = h.Recovery || h.Id == 0
 	}
 }

@@ -3,6 +3,8 @@ package catalog
 import (
 	"errors"
 	"fmt"
+
+	"github.com/quarrystone/tamp/internal/core/table"
 )
 
 // Once a hold has ended, a pass over the tables makes garbage of the files that no other hold names. Their delete delay
@@ -24,13 +26,13 @@ type release struct {
 
 // planRelease only reads. It fills the release as it goes, so a Try that is abandoned shows how far it got.
 func (c *Catalog) planRelease(t *Table, budget int, r *release) {
-	*r = release{left: t.kept.lingering.Len(), cost: releaseFilesPerTable}
-	if b := c.backups; b.ReleaseFrom == uint64(t.table) && b.ReleaseLeft > 0 {
+	*r = release{left: t.state.Kept.Lingering.Len(), cost: releaseFilesPerTable}
+	if b := c.backups; b.ReleaseFrom == uint64(t.state.TableID) && b.ReleaseLeft > 0 {
 		r.left = min(r.left, b.ReleaseLeft-1)
 	}
 	if r.left > 0 {
-		for k := range t.kept.lingering.all {
-			if r.lingering, r.left, r.cost = r.lingering+1, r.left-1, r.cost+int(k.count()); r.left == 0 || r.cost >= budget {
+		for k := range t.state.Kept.Lingering.EachRuns {
+			if r.lingering, r.left, r.cost = r.lingering+1, r.left-1, r.cost+int(k.Count()); r.left == 0 || r.cost >= budget {
 				break
 			}
 		}
@@ -38,11 +40,11 @@ func (c *Catalog) planRelease(t *Table, budget int, r *release) {
 	if r.cost >= budget {
 		return
 	}
-	for k := range t.kept.recent.all {
-		if k.last > c.backups.HighestEnded {
+	for k := range t.state.Kept.Recent.EachRuns {
+		if k.Last > c.backups.HighestEnded {
 			return
 		}
-		if r.recent, r.cost = r.recent+1, r.cost+int(k.count()); r.cost >= budget {
+		if r.recent, r.cost = r.recent+1, r.cost+int(k.Count()); r.cost >= budget {
 			return
 		}
 	}
@@ -57,8 +59,8 @@ func (c *Catalog) needsOfRelease() {
 		var r release
 		if !c.pager.Try(func() { c.planRelease(t, budget, &r) }) {
 			// Reading twice as far each time takes few tries, however small the chunks are.
-			t.kept.lingering.Need(0, t.kept.lingering.Dropped()+2*r.lingering)
-			t.kept.recent.Need(0, t.kept.recent.Dropped()+2*r.recent)
+			t.state.Kept.Lingering.Need(0, t.state.Kept.Lingering.Dropped()+2*r.lingering)
+			t.state.Kept.Recent.Need(0, t.state.Kept.Recent.Dropped()+2*r.recent)
 		}
 		if budget -= r.cost; budget <= 0 {
 			return
@@ -69,10 +71,10 @@ func (c *Catalog) needsOfRelease() {
 // releaseKept takes a step. It takes none in an entry that has moved the pass already, since the needs were those of another.
 func (c *Catalog) releaseKept() {
 	b, budget := c.backups.Backups, releaseStepFiles
-	if b.ReleaseFrom == 0 || c.backups.passMovedIn == c.entries {
+	if b.ReleaseFrom == 0 || c.backups.PassMovedIn == c.entries {
 		return
 	}
-	c.backups.passMovedIn = c.entries
+	c.backups.PassMovedIn = c.entries
 	for {
 		var next TableID
 		c.keeping.Ascend(TableID(b.ReleaseFrom), func(id TableID) bool {
@@ -85,9 +87,9 @@ func (c *Catalog) releaseKept() {
 		}
 		t, r := c.wakeBriefly(next), release{}
 		c.planRelease(t, budget, &r)
-		c.releaseFront(t, &t.kept.lingering, r.lingering)
-		c.releaseFront(t, &t.kept.recent, r.recent)
-		if r.cost < budget || t.kept.files == 0 {
+		c.releaseFront(t, &t.state.Kept.Lingering, r.lingering)
+		c.releaseFront(t, &t.state.Kept.Recent, r.recent)
+		if r.cost < budget || t.state.Kept.Files == 0 {
 			c.followKeepers(t, true)
 		}
 		if budget -= r.cost; budget <= 0 {
@@ -99,12 +101,12 @@ func (c *Catalog) releaseKept() {
 }
 
 // releaseFront takes records off a queue. Those that a hold still names linger.
-func (c *Catalog) releaseFront(t *Table, q *keptQueue, records uint64) {
-	c.takeKept(t, q, records, func(k keptRuns) {
-		if k.namedBy(c.backups.Holds) {
-			c.addKept(t, &t.kept.lingering, k)
+func (c *Catalog) releaseFront(t *Table, q *table.KeptQueue, records uint64) {
+	c.takeKept(t, q, records, func(k table.KeptRuns) {
+		if k.NamedBy(c.backups.Holds) {
+			c.addKept(t, &t.state.Kept.Lingering, k)
 		} else {
-			by, packed := k.parse()
+			by, packed := k.Parse()
 			c.discard(t, c.leavingRuns.read(packed, nil, nil), by)
 		}
 	})
@@ -112,16 +114,16 @@ func (c *Catalog) releaseFront(t *Table, q *keptQueue, records uint64) {
 
 func (c *Catalog) checkKept(t *Table) error {
 	var files, bytes uint64
-	passed := c.backups.ReleaseFrom == 0 || TableID(c.backups.ReleaseFrom) > t.table
-	for k := range t.kept.all {
-		if files, bytes = files+k.count(), bytes+k.bytes(); passed && !k.namedBy(c.backups.Holds) {
-			return fmt.Errorf("it keeps files for backups %d to %d, which are gone", k.first, k.last)
+	passed := c.backups.ReleaseFrom == 0 || TableID(c.backups.ReleaseFrom) > t.state.TableID
+	for k := range t.state.Kept.All {
+		if files, bytes = files+k.Count(), bytes+k.Bytes(); passed && !k.NamedBy(c.backups.Holds) {
+			return fmt.Errorf("it keeps files for backups %d to %d, which are gone", k.First, k.Last)
 		}
 	}
-	if files != t.kept.files || bytes != t.kept.bytes {
-		return fmt.Errorf("it keeps %d files of %d bytes for backups, but counts %d of %d", files, bytes, t.kept.files, t.kept.bytes)
+	if files != t.state.Kept.Files || bytes != t.state.Kept.Bytes {
+		return fmt.Errorf("it keeps %d files of %d bytes for backups, but counts %d of %d", files, bytes, t.state.Kept.Files, t.state.Kept.Bytes)
 	}
-	if c.keeping.Contains(t.table) != (files > 0) {
+	if c.keeping.Contains(t.state.TableID) != (files > 0) {
 		return errors.New("the index of tables that keep files for backups is wrong about it")
 	}
 	return nil

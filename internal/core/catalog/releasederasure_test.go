@@ -16,7 +16,7 @@ func TestADeletionIsErasedOnlyOnceItsReleasedFilesAreGone(t *testing.T) {
 	collect := func() {
 		table := c.Table("t")
 		c.touch(table)
-		table.garbage.Collect(&wire.Collected{Through: table.garbage.Last()}, func(r garbage.Record) { c.keepUnneeded(table, r) })
+		table.state.Garbage.Collect(&wire.Collected{Through: table.state.Garbage.Last()}, func(r garbage.Record) { c.keepUnneeded(table, r) })
 	}
 	collect()
 	applyLines(t, c.Catalog, `release_unneeded {id: 64 through: 1}`)

@@ -2,39 +2,24 @@ package catalog
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
-	"iter"
 	"math"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-const (
-	// A refusal names this many paths.
-	namedPaths = 10
-)
-
-// Retention returns how long the table keeps its windows, or nil.
-func (t *tableState) Retention() *tampv1.Retention { return t.retention }
-
-// UntiedWindowSeconds returns the length of windows that was given with the table's retention, or 0.
-func (t *tableState) UntiedWindowSeconds() uint64 {
-	return cmp.Or(t.retention.GetWindowSeconds(), t.unretainedWindowSeconds)
-}
-
 func (c *Catalog) setRetention(t *Table, r *tampv1.Retention) {
 	if r.GetSeconds() == 0 {
-		t.retention = nil
-		c.retaining.Delete(t.table)
+		t.state.Retention = nil
+		c.retaining.Delete(t.state.TableID)
 	} else {
-		t.retention = r
-		c.retaining.Insert(t.table)
+		t.state.Retention = r
+		c.retaining.Insert(t.state.TableID)
 	}
 }
 
@@ -43,34 +28,18 @@ func (c *Catalog) setRetention(t *Table, r *tampv1.Retention) {
 func (c *Catalog) retain(t *Table, r *tampv1.Retention) {
 	c.touch(t)
 	length := r.GetWindowSeconds()
-	if t.cached.windowSeconds == 0 {
-		length = cmp.Or(length, t.UntiedWindowSeconds())
+	if t.state.CachedSpec.WindowSeconds == 0 {
+		length = cmp.Or(length, t.state.UntiedWindowSeconds())
 	}
 	c.setRetention(t, r)
-	if t.unretainedWindowSeconds = 0; t.retention == nil && c.Level() >= wire.Level4 {
-		t.unretainedWindowSeconds = length
+	if t.state.UnretainedWindowSeconds = 0; t.state.Retention == nil && c.Level() >= wire.Level4 {
+		t.state.UnretainedWindowSeconds = length
 	}
-	if t.retention == nil || r.GetCutoff() == math.MinInt64 || (t.cutoff() <= t.lowestWindow && !t.Tidying()) {
+	if t.state.Retention == nil || r.GetCutoff() == math.MinInt64 || (t.state.Cutoff() <= t.state.LowestWindow && !t.Tidying()) {
 		return
 	}
-	t.lowestWindow = math.MaxInt64
-	c.dropCells(t, &tampv1.Cells{MaxWindow: new(t.cutoff() - 1)})
-}
-
-// expired says why the table takes no runs in a window, or "".
-func (t *tableState) expired(window int64) string {
-	if cutoff := t.cutoff(); t.retention != nil && window < cutoff {
-		return fmt.Sprintf("window %d has expired: the table's retention keeps windows from %d (%s) on. Leave those rows out, or lengthen the retention",
-			window, cutoff, time.Unix(cutoff, 0).UTC().Format(time.RFC3339))
-	}
-	return ""
-}
-
-func (s size) minus(less size) size {
-	return size{
-		s.runs - less.runs, s.files - less.files, s.bytes - less.bytes, s.rows - less.rows,
-		s.untimedRuns - less.untimedRuns, s.overlaidRows - less.overlaidRows,
-	}
+	t.state.LowestWindow = math.MaxInt64
+	c.dropCells(t, &tampv1.Cells{MaxWindow: new(t.state.Cutoff() - 1)})
 }
 
 // removeFile returns nil if the file is gone, and otherwise the answer.
@@ -80,17 +49,17 @@ func (c *Catalog) removeFile(t *Table, req *tampv1.FileRemoval, inputs *wire.Fou
 		return wire.Throttle(1, "the run with %q has just changed", req.GetPath())
 	}
 	if run.Record == "" {
-		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "table %q has no live file %q: it may have been merged", t.spec.GetName(), req.GetPath())
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "table %q has no live file %q: it may have been merged", t.state.Spec.GetName(), req.GetPath())
 	}
-	files := Unpack(run.Record, t.root, t.table)[0].GetFiles()
+	files := Unpack(run.Record, t.state.Root, t.state.TableID)[0].GetFiles()
 	kept := run.AppendFiles(nil)
 	i := slices.IndexFunc(files, func(f *tampv1.File) bool { return f.GetPath() == req.GetPath() })
 	var hazards []string
 	if !req.GetForce() {
 		if inputs == nil {
-			inputs = t.survey(&run, &kept[i], c.Level() >= wire.Level4)
+			inputs = t.state.SurveyRemoval(&run, &kept[i], c.Level() >= wire.Level4)
 		}
-		hazards = hazardsOfRemoving(inputs, hasVersionColumn(t.spec))
+		hazards = hazardsOfRemoving(inputs, table.HasVersionColumn(t.state.Spec))
 	}
 	if len(hazards) > 0 {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%q is kept, because %s. %s",
@@ -103,8 +72,8 @@ func (c *Catalog) removeFile(t *Table, req *tampv1.FileRemoval, inputs *wire.Fou
 	c.discard(t, c.leaving(string(runstore.AppendPartial(nil, run.Place, kept[i:i+1]))), Successor{})
 	c.raiseVersion(t)
 	facts := run.Facts()
-	facts.Written = t.version
-	rest := t.appendLive(nil, run.Place, facts, slices.Delete(kept, i, i+1))
+	facts.Written = t.state.Version
+	rest := t.state.AppendLive(nil, run.Place, facts, slices.Delete(kept, i, i+1))
 	left := c.replaceRuns(t, run.Span(), rest)
 	if IsGivenUp(c.GivenUpFiles(), req.GetPath()) {
 		t.forgetCommits()
@@ -114,7 +83,7 @@ func (c *Catalog) removeFile(t *Table, req *tampv1.FileRemoval, inputs *wire.Fou
 	if len(left) > 0 {
 		c.noteWritten(t, run.Cell)
 	} else {
-		c.noteEmptied(t, run.Cell, t.version, false)
+		c.noteEmptied(t, run.Cell, t.state.Version, false)
 	}
 	return nil
 }
@@ -122,7 +91,7 @@ func (c *Catalog) removeFile(t *Table, req *tampv1.FileRemoval, inputs *wire.Fou
 // adviceOnKept never suggests forcing a removal that would lose rows which the store has.
 func adviceOnKept(t *Table, inputs *wire.FoundInputs) string {
 	if inputs.GetFiles() > 0 {
-		return fmt.Sprintf(`Run "tamp table rebuild %s", which merges those again`, t.spec.GetName())
+		return fmt.Sprintf(`Run "tamp table rebuild %s", which merges those again`, t.state.Spec.GetName())
 	}
 	return "Replace it with a sound copy, or force its removal"
 }
@@ -130,47 +99,24 @@ func adviceOnKept(t *Table, inputs *wire.FoundInputs) string {
 // noteWritten has a cell's newest run say that the cell changed in this version. An older run would not do:
 // it can be merged to nothing while newer ones stay, and the cell's "written" would fall back.
 func (c *Catalog) noteWritten(t *Table, cell Cell) {
-	run := t.runs.Around(Place{Cell: cell, Position: math.MaxUint64}.Span(), 1, nil)[0]
+	run := t.state.RunList.Around(Place{Cell: cell, Position: math.MaxUint64}.Span(), 1, nil)[0]
 	facts := run.Facts()
-	if facts.Written == t.version {
+	if facts.Written == t.state.Version {
 		return
 	}
 	c.cancelIn(t, func(s Span) bool { return s.Cell == run.Cell && s.Holds(run.Position) })
-	facts.Written = t.version
-	c.observer.Freed(t, run.Span(), c.replaceRuns(t, run.Span(), t.appendLive(nil, run.Place, facts, run.AppendFiles(nil))))
-}
-
-// liveRunWith returns the live run in some cells that has a path, or the zero Run.
-func (t *tableState) liveRunWith(path string, cells *tampv1.Cells) Run {
-	for run := range t.liveRunsIn(cells) {
-		if t.holds(run, path) {
-			return *run
-		}
-	}
-	return Run{}
-}
-
-// liveRunsIn yields the live runs of some cells. The Run is reused.
-func (t *tableState) liveRunsIn(cells *tampv1.Cells) iter.Seq[*Run] {
-	return func(yield func(*Run) bool) {
-		more := true
-		for end := (runstore.StretchEnd{Next: runstore.FirstPlaceIn(cells), More: true}); end.More && more; {
-			end = t.runs.Stretch(cells, math.MaxUint64, end.Next, func(run *Run) bool {
-				more = more && (!t.Live(run) || yield(run))
-				return more
-			})
-		}
-	}
+	facts.Written = t.state.Version
+	c.observer.Freed(t, run.Span(), c.replaceRuns(t, run.Span(), t.state.AppendLive(nil, run.Place, facts, run.AppendFiles(nil))))
 }
 
 // runToRemove returns the zero Run if there is none. It searches only if the door has not.
 func (t *Table) runToRemove(req *tampv1.FileRemoval, found *wire.FoundInputs) Run {
 	if found == nil {
-		return t.liveRunWith(req.GetPath(), cmp.Or(req.GetIn(), &tampv1.Cells{}))
+		return t.state.LiveRunWith(req.GetPath(), cmp.Or(req.GetIn(), &tampv1.Cells{}))
 	}
 	at := Place{Cell: Cell{Partition: req.GetIn().GetPartition(), Window: req.GetIn().GetMinWindow()}, Position: Position(found.GetPosition())}
-	for _, run := range t.runs.Around(at.Span(), 0, nil) {
-		if t.holds(&run, req.GetPath()) && t.Live(&run) {
+	for _, run := range t.state.RunList.Around(at.Span(), 0, nil) {
+		if t.state.Holds(&run, req.GetPath()) && t.Live(&run) {
 			return run
 		}
 	}
@@ -182,63 +128,15 @@ func (t *Table) needsOfRemoval(req *tampv1.FileRemoval, found *wire.FoundInputs)
 		t.scanCells(cmp.Or(req.GetIn(), &tampv1.Cells{}), math.MaxInt, math.MaxInt)
 	}
 	if run := t.runToRemove(req, found); run.Record != "" {
-		t.runs.Touch(run.Span())
+		t.state.RunList.Touch(run.Span())
 		// The newest run that stays is written too.
-		for _, newest := range t.runs.Around(endOf(run.Cell), 2, nil) {
-			t.runs.Touch(newest.Span())
+		for _, newest := range t.state.RunList.Around(endOf(run.Cell), 2, nil) {
+			t.state.RunList.Touch(newest.Span())
 		}
 		if !req.GetForce() && found == nil {
 			t.needsOfInputs()
 		}
 	}
-}
-
-// Locate returns the cell of a removal's path, and all else that judging it would have to search for. It may read all that
-// the table has, so it must not be called on the shard's loop.
-func (im *Image) Locate(req *tampv1.FileRemoval) (in *tampv1.Cells, found *wire.FoundInputs) {
-	run := im.liveRunWith(req.GetPath(), cmp.Or(req.GetIn(), &tampv1.Cells{}))
-	found = &wire.FoundInputs{}
-	if run.Record != "" && !req.GetForce() {
-		for f := range run.EachFile() {
-			if im.path(f.Origin, f.Name) == req.GetPath() {
-				found = im.survey(&run, f, true)
-			}
-		}
-	}
-	cell := run.Detached()
-	found.Position = uint64(run.Position)
-	return &tampv1.Cells{Partition: &cell.Partition, MinWindow: &cell.Window, MaxWindow: &cell.Window}, found
-}
-
-// hasVersionColumn reports whether a Parquet table's rows say which is newest, whatever the order of their runs.
-func hasVersionColumn(spec *tampv1.TableSpec) bool {
-	var options struct{ Version string }
-	return spec.GetFormat() == "parquet" && json.Unmarshal([]byte(spec.GetFormatOptions()), &options) == nil && options.Version != ""
-}
-
-// survey finds a file's inputs, and the files whose rows it may hide. With a version column, later runs too may hold older values.
-// The inputs of earlier merges, and unneeded ones, count too, except in a log of level 3.
-func (t *tableState) survey(run *Run, f *File, earlierToo bool) *wire.FoundInputs {
-	cell, token := run.Detached(), f.Origin
-	found := t.inputsOf(earlierToo, func(by Successor) bool { return by.From == token || earlierToo && t.mayInherit(cell, token, by) })
-	if !t.NewestWins() {
-		return found
-	}
-	overlaps := keyFilter(&tampv1.ListFilesRequest{MinKey: []byte(f.MinKey), MaxKey: append([]byte{}, f.MaxKey...)})
-	for other := range t.RunsIn(run.Cell) {
-		if other.Place == run.Place {
-			if hasVersionColumn(t.spec) {
-				continue
-			}
-			break
-		}
-		for file := range other.EachFile() {
-			if overlaps(file.MinKey, file.MaxKey) {
-				found.Hidden++
-			}
-		}
-	}
-	return found
 }
 
 // hazardsOfRemoving names what a file's removal may cost beyond its own rows.
@@ -256,45 +154,9 @@ func hazardsOfRemoving(inputs *wire.FoundInputs, anyOrder bool) (hazards []strin
 }
 
 func (t *Table) needsOfInputs() {
-	for _, q := range t.queues() {
+	for _, q := range t.state.Queues() {
 		q.Need(0, q.Last())
 	}
-}
-
-// mayInherit reports whether a token's live file in a cell may have the rows of a successor's.
-func (t *tableState) mayInherit(cell Cell, token Origin, by Successor) bool {
-	if by = t.successorNow(by); by.In == nil && by.At.Cell != cell {
-		return false
-	}
-	in, counter := t.heirsSince(by)
-	return in != nil && cell.In(in) && token.Counter >= counter
-}
-
-// inputsOf returns the files that some successors replaced, and that are still in the store.
-func (t *tableState) inputsOf(unneededToo bool, counts func(Successor) bool) *wire.FoundInputs {
-	found := &wire.FoundInputs{}
-	add := func(by Successor, files iter.Seq2[Origin, string]) {
-		if by.Exists() && counts(by) {
-			for from, name := range files {
-				if found.Files++; found.Files <= namedPaths {
-					found.Paths = append(found.Paths, t.path(from, name))
-				}
-			}
-		}
-	}
-	for record := range t.garbage.All {
-		add(record.By, record.Files)
-	}
-	if unneededToo {
-		for record := range t.unneeded.All {
-			add(record.By, record.Files)
-		}
-	}
-	for k := range t.kept.all {
-		by, _ := k.parse()
-		add(by, k.files)
-	}
-	return found
 }
 
 // commitReplacement puts an ingest's run in the place of a quarantined run or file. It is judged as a merge of
@@ -304,7 +166,7 @@ func (c *Catalog) commitReplacement(l *lease, req *wire.Result, from Origin) *wi
 		return c.commitRebuild(l, req, from)
 	}
 	t, out := l.table, sumRuns(req.Runs)
-	if out.runs != 1 || req.Producer != "" || req.Drops != (wire.Drops{}) {
+	if out.Runs != 1 || req.Producer != "" || req.Drops != (wire.Drops{}) {
 		return invalid("a replacement is one run, with no producer and no drops")
 	}
 	i := slices.IndexFunc(t.jobList, func(j *Job) bool { return j.Trouble.GetQuarantined() && j.positionOf(req.Rare.GetReplaces()) != 0 })
@@ -317,8 +179,8 @@ func (c *Catalog) commitReplacement(l *lease, req *wire.Result, from Origin) *wi
 	j := t.jobList[i]
 	in := c.leaving(j.inputs)
 	// Where one file of a run is quarantined, the whole run may be given too.
-	whole := t.runs.Around(j.spans[0], 0, nil)[0]
-	replacesWhole := j.merge != nil && out.rows != in.rows && out.rows == whole.Facts().Rows
+	whole := t.state.RunList.Around(j.spans[0], 0, nil)[0]
+	replacesWhole := j.merge != nil && out.Rows != in.Rows && out.Rows == whole.Facts().Rows
 	if replacesWhole {
 		in = c.leaving(whole.Record)
 	}
@@ -328,7 +190,7 @@ func (c *Catalog) commitReplacement(l *lease, req *wire.Result, from Origin) *wi
 	if fault := l.checkRefused(req); fault != nil {
 		return fault
 	}
-	if reason := t.noWrites(); reason != "" {
+	if reason := t.state.NoWrites(); reason != "" {
 		return c.endLate(l, reason)
 	}
 	c.closeAttempt(j)

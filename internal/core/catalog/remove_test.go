@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -25,7 +26,7 @@ func (c *backedUp) fill(runs, perCell int) {
 }
 
 func dropOf(c *backedUp, cells *tampv1.Cells) *wire.Command {
-	return &wire.Command{Op: &wire.Command_AlterTable{AlterTable: &tampv1.AlterTableRequest{Table: "t", Id: rules.MaxShards, Revision: c.Table("t").revision, Drop: cells}}}
+	return &wire.Command{Op: &wire.Command_AlterTable{AlterTable: &tampv1.AlterTableRequest{Table: "t", Id: rules.MaxShards, Revision: c.Table("t").state.Revision, Drop: cells}}}
 }
 
 func TestADropOfManyStepsLeavesTheOtherWindows(t *testing.T) {
@@ -34,7 +35,7 @@ func TestADropOfManyStepsLeavesTheOtherWindows(t *testing.T) {
 		c.fill(6000, perCell)
 		c.do(c.backUp()...)
 		c.fill(6000, perCell)
-		before := c.Follow(c.Table("t"), Cursor{})
+		before := c.Follow(c.Table("t"), table.Cursor{})
 		last := int64(6000/perCell - 2)
 		c.do(dropOf(c, &tampv1.Cells{MinWindow: new(int64(1)), MaxWindow: &last}))
 		c.finishTidying()

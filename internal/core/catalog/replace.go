@@ -5,6 +5,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -29,10 +30,10 @@ func conflict(format string, args ...any) *wire.Outcome {
 // judgeReplacement returns nil if the cells are as they were read and the packed runs may take their place, and
 // otherwise the answer.
 func (c *Catalog) judgeReplacement(t *Table, r *tampv1.Replacement, runs string) *wire.Outcome {
-	if TableID(r.GetTableId()) != t.table || r.GetIncarnation() != t.incarnation {
+	if TableID(r.GetTableId()) != t.state.TableID || r.GetIncarnation() != t.state.Incarnation {
 		return conflict("the cells were read from another table, or before a restore or an override: read them again")
 	}
-	if cut := t.CutBy(r.GetCells()); cut != "" {
+	if cut := t.state.CutBy(r.GetCells()); cut != "" {
 		return invalid("nothing was replaced, since %s", cut)
 	}
 	if from, to, may := t.mayMoveKeys(r, runs); may {
@@ -63,7 +64,7 @@ func (c *Catalog) judgeReplacement(t *Table, r *tampv1.Replacement, runs string)
 	if unsure && r.Version == nil { // Reading again would not help.
 		return invalid(`these cells may have been written to and emptied since the read: add the listing's "version" to "replace", or upgrade the client`)
 	}
-	if r.Version != nil && Version(r.GetVersion()) < t.emptied.level1 {
+	if r.Version != nil && Version(r.GetVersion()) < t.state.Emptied.Level1 {
 		return conflict("the table changed between the read and the end of an upgrade, so a write to these cells cannot be ruled out: read them again")
 	}
 	if unsure {
@@ -72,7 +73,7 @@ func (c *Catalog) judgeReplacement(t *Table, r *tampv1.Replacement, runs string)
 	if c.Level() < wire.Level5 {
 		return nil
 	}
-	if err := t.checkRangeStart(r.GetCells()); err != nil {
+	if err := t.state.CheckRangeStart(r.GetCells()); err != nil {
 		return invalid("nothing was replaced, since %v", err)
 	}
 	return t.judgeRemovedRows(r, scan.rows, runs)
@@ -119,13 +120,13 @@ func rowsBesideTombstones(run *Run) (rows uint64) {
 // mayMoveKeys finds two cells between which a replacement could move a key of a newest-wins table. The catalog sees no
 // rows, so that is any cell that was read, and any other that is written, unless the writer vouches for its keys.
 func (t *Table) mayMoveKeys(r *tampv1.Replacement, runs string) (from, to Cell, may bool) {
-	if t.cached.appendOnly || r.GetKeysStay() {
+	if t.state.CachedSpec.AppendOnly || r.GetKeysStay() {
 		return from, to, false
 	}
 	for run := range runstore.Each(runs) {
 		// The cells that were read differ, so this ends by the second.
 		for _, read := range r.GetRead() {
-			if from = rules.CellRead(read); t.home(from) != t.home(run.Cell) {
+			if from = rules.CellRead(read); t.state.HomeCell(from) != t.state.HomeCell(run.Cell) {
 				return from, run.Cell, true
 			}
 		}
@@ -162,7 +163,7 @@ type cellScan struct {
 	whole       bool // It ended within its limits.
 }
 
-func (s *cellScan) work() int { return (s.runs + s.seeks*runsPerSeek) / runsPerWork }
+func (s *cellScan) work() int { return (s.runs + s.seeks*table.RunsPerSeek) / runsPerWork }
 
 func (t *Table) scanCells(cells *tampv1.Cells, maxRuns, maxSeeks int) (s cellScan) {
 	visit := func(run *Run) bool {
@@ -175,7 +176,7 @@ func (t *Table) scanCells(cells *tampv1.Cells, maxRuns, maxSeeks int) (s cellSca
 		s.runs++
 		return s.runs <= maxRuns
 	}
-	s.seeks, s.whole = t.runs.Stretches(cells, maxSeeks, visit)
+	s.seeks, s.whole = t.state.RunList.Stretches(cells, maxSeeks, visit)
 	return s
 }
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -23,7 +24,7 @@ func hashed(req *tampv1.CommitRequest, hash uint64) *tampv1.CommitRequest {
 }
 
 func TestEqualChecksumsOfOtherKeysMakeNoDuplicate(t *testing.T) {
-	c := withFormat(t, wire.Level4, parquetFormat)
+	c := withFormat(t, wire.Level4, table.ParquetFormat)
 	c.wantVerdict(t, "the original", c.step(1, "a", withChecksums(7)), committedKind)
 	c.wantVerdict(t, "its replay", c.step(1, "a", withChecksums(7)), duplicateKind)
 	c.wantVerdict(t, "other keys", c.step(1, "a", func(_ int, f *tampv1.File) { f.Checksum, f.MaxKey = new(uint32(7)), []byte("zz") }), usedKind)
@@ -46,12 +47,12 @@ func TestOtherValuesOfTheSameKeysAreNoDuplicateIfBlocksHaveCRC32Cs(t *testing.T)
 }
 
 func TestAReplayOfAChecksumOfLevel3IsADuplicateOnlyInParquet(t *testing.T) {
-	for format, want := range map[string]bool{parquetFormat: true, "f": false} {
+	for format, want := range map[string]bool{table.ParquetFormat: true, "f": false} {
 		before, after := withFormat(t, wire.BaseLevel, format), withFormat(t, wire.Level4, format)
 		before.wantVerdict(t, "a commit", hashed(before.step(1, "a", withChecksums(7)), 1), committedKind)
 		var replay wire.Result
 		replay.Unpack(rules.ResultOf(hashed(after.step(1, "a", withChecksums(7)), 2)))
-		if _, alike := before.Table("t").producer("p").compare(1, after.summaryOf(after.Table("t"), &replay)); alike != want {
+		if _, alike := before.Table("t").state.FindProducer("p").Compare(1, after.summaryOf(after.Table("t"), &replay)); alike != want {
 			t.Errorf("in %s, alike is %v", format, alike)
 		}
 	}
@@ -60,7 +61,7 @@ func TestAReplayOfAChecksumOfLevel3IsADuplicateOnlyInParquet(t *testing.T) {
 func TestAReplayThatLacksADroppedColumnIsNotToldToTakeANewSequence(t *testing.T) {
 	for schema, want := range map[string]tampv1.VerdictKind{`{}`: invalidKind, `{"evolved":true,"dropped":["v"]}`: usedKind} {
 		c := &backedUp{Catalog: New(0, 1, nil)}
-		spec := &tampv1.TableSpec{Name: "t", Format: parquetFormat, MergeRule: tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, Schema: schema}
+		spec := &tampv1.TableSpec{Name: "t", Format: table.ParquetFormat, MergeRule: tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, Schema: schema}
 		c.do(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: spec}}})
 		c.wantVerdict(t, "the original", c.step(1, "a", withDigests(1)), committedKind)
 		c.wantVerdict(t, "another digest", c.step(1, "a", withDigests(2)), want)

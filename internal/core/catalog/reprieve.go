@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/fileset"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -57,7 +58,7 @@ func (c *Catalog) inForce(t *Table, r *wire.Reprieve) bool {
 // oldestReprieve returns the lowest token from which a table's garbage is reprieved, or math.MaxUint64.
 func (c *Catalog) oldestReprieve(t *Table) uint64 {
 	list := reprieves.get(c).GetList()
-	for i, _ := findReprieves(list, t.table); i < len(list) && TableID(list[i].Table) == t.table; i++ {
+	for i, _ := findReprieves(list, t.state.TableID); i < len(list) && TableID(list[i].Table) == t.state.TableID; i++ {
 		if c.inForce(t, list[i]) {
 			return list[i].From
 		}
@@ -68,21 +69,21 @@ func (c *Catalog) oldestReprieve(t *Table) uint64 {
 // pinByID pins a table that may have been dropped, for a listing of its past.
 func (c *Catalog) pinByID(owner uint64, name string, id TableID) *wire.Outcome {
 	t := c.table(id)
-	if t == nil || t.spec.GetName() != name || t.forgetMs != 0 {
+	if t == nil || t.state.Spec.GetName() != name || t.state.ForgetMs != 0 {
 		return noTable(name)
 	}
 	return c.openLease(&lease{kind: wire.LeaseKind_LEASE_KIND_PIN, table: t, owner: owner})
 }
 
 // CondemnedOf returns a live file of a table's past that its present has given up, or "". The present is nil if the table is forgotten.
-func CondemnedOf(past, present *Image) string {
+func CondemnedOf(past, present *table.Image) string {
 	for path := range condemnedOf(past, present) {
 		return path
 	}
 	return ""
 }
 
-func condemnedOf(past, present *Image) iter.Seq2[string, uint64] {
+func condemnedOf(past, present *table.Image) iter.Seq2[string, uint64] {
 	// Garbage has no sizes.
 	paths := func(yield func(string, uint64) bool) {
 		past.LiveSizes(func(path string, _ uint64) bool { return yield(path, 0) })

@@ -1,23 +1,22 @@
 package catalog
 
-import (
-	"github.com/quarrystone/tamp/internal/core/runstore"
-	"github.com/quarrystone/tamp/internal/wire"
-)
+import "github.com/quarrystone/tamp/internal/core/runstore"
 
 // Try runs a function that reads the table's runs, and reports whether all were in memory. If not, the function was
 // abandoned at the first that was cold, and that is being read.
-func (t *Table) Try(read func()) bool { return t.runs.Try(read) }
+func (t *Table) Try(read func()) bool { return t.state.RunList.Try(read) }
 
 // IsSurelyUnder reports whether a cell is known to have fewer bytes than some. It reads no run.
-func (t *Table) IsSurelyUnder(cell Cell, bytes uint64) bool { return t.runs.IsSurelyUnder(cell, bytes) }
+func (t *Table) IsSurelyUnder(cell Cell, bytes uint64) bool {
+	return t.state.RunList.IsSurelyUnder(cell, bytes)
+}
 
 // Unrest says whether any of the table's cells may have a merge. It reads none.
-func (t *Table) Unrest() runstore.Unrest { return t.runs.Unrest() }
+func (t *Table) Unrest() runstore.Unrest { return t.state.RunList.Unrest() }
 
 // SkipResting returns the first cell from one on whose unrest may be wanted, or false if there is none. It should be tried.
 func (t *Table) SkipResting(from Cell, want func(runstore.Unrest) bool) (next Cell, more bool) {
-	return t.runs.SkipResting(from, t.NewestWins(), want)
+	return t.state.RunList.SkipResting(from, t.NewestWins(), want)
 }
 
 // Restless reports whether time alone may give a planner work in the table.
@@ -26,15 +25,9 @@ func (t *Table) Restless() bool {
 		return false
 	}
 	unrest := t.Unrest()
-	forced := len(t.forced) > 0 && Position(t.forced[len(t.forced)-1].GetThrough()) >= unrest.Forcible
-	return forced || unrest.Restless(t.spec.GetPolicy().GetTargetFileBytes())
+	forced := len(t.state.ForcedMerges) > 0 && Position(t.state.ForcedMerges[len(t.state.ForcedMerges)-1].GetThrough()) >= unrest.Forcible
+	return forced || unrest.Restless(t.state.Spec.GetPolicy().GetTargetFileBytes())
 }
-
-// Planned reports whether Tamp chooses the table's merges now.
-func (t *tableState) Planned() bool { return t.Merging() && !t.cached.ownPlanner }
-
-// ForcedMerges returns the operators' latest requests to merge, which may be done. They must not be changed.
-func (t *tableState) ForcedMerges() []*wire.ForcedMerge { return t.forced }
 
 // RestlessAfter yields the tables with higher ids that are Restless, by rising id. They are only for reading, at once.
 func (c *Catalog) RestlessAfter(id TableID) func(yield func(*Table) bool) {

@@ -3,7 +3,6 @@ package catalog
 import (
 	"cmp"
 	"fmt"
-	"iter"
 	"maps"
 	"math"
 	"slices"
@@ -12,6 +11,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/fileset"
 	"github.com/quarrystone/tamp/internal/core/garbage"
 	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -30,26 +30,26 @@ func (c *Catalog) Rewind(past *Catalog) error {
 		}
 	}
 	for t := range c.TablesAfter(0) {
-		if old := past.imageOf(t.table); old != nil && !old.dropped {
-			c.dropCells(c.table(t.table), &tampv1.Cells{})
-		} else if !t.exported {
-			c.table(t.table).deletingPaused = false
-			c.dropTable(&tampv1.DropTableRequest{Table: t.spec.GetName(), Id: uint64(t.table)})
+		if old := past.imageOf(t.state.TableID); old != nil && !old.Dropped() {
+			c.dropCells(c.table(t.state.TableID), &tampv1.Cells{})
+		} else if !t.state.Exported {
+			c.table(t.state.TableID).state.DeletingPaused = false
+			c.dropTable(&tampv1.DropTableRequest{Table: t.state.Spec.GetName(), Id: uint64(t.state.TableID)})
 		}
 		c.ShedAtOnce(loadingBytes)
 	}
 	c.finishDrops()
 	forgotten, borrowed := c.rewindImports(past)
 	for old := range past.TablesAfter(0) {
-		if !old.dropped {
-			c.revive(old, forgotten[old.table])
+		if !old.state.Dropped {
+			c.revive(old, forgotten[old.state.TableID])
 			c.ShedAtOnce(loadingBytes)
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(borrowed)) {
-		if t := c.table(id); t != nil && !t.dropped {
+		if t := c.table(id); t != nil && !t.state.Dropped {
 			c.touch(t)
-			t.borrowed = true
+			t.state.Borrowed = true
 		}
 	}
 	return nil
@@ -63,11 +63,11 @@ func (c *Catalog) LeaveOutHandedOver(present *Catalog) (names []string) {
 		if !t.DroppedAfterExport() {
 			continue
 		}
-		if old := c.table(t.table); old != nil && !old.dropped {
-			names = append(names, old.spec.GetName())
+		if old := c.table(t.state.TableID); old != nil && !old.state.Dropped {
+			names = append(names, old.state.Spec.GetName())
 			c.touch(old)
-			old.deletingPaused = false
-			c.dropTable(&tampv1.DropTableRequest{Table: old.spec.GetName(), Id: uint64(old.table)})
+			old.state.DeletingPaused = false
+			c.dropTable(&tampv1.DropTableRequest{Table: old.state.Spec.GetName(), Id: uint64(old.state.TableID)})
 			c.ShedAtOnce(loadingBytes)
 		}
 	}
@@ -84,16 +84,16 @@ func (c *Catalog) finishDrops() {
 }
 
 func (c *Catalog) checkRevival(past *Catalog, old *Table) error {
-	if old.dropped {
+	if old.state.Dropped {
 		return nil
 	}
-	name := old.spec.GetName()
-	if namesake := c.Table(name); namesake != nil && namesake.table != old.table && namesake.exported {
+	name := old.state.Spec.GetName()
+	if namesake := c.Table(name); namesake != nil && namesake.state.TableID != old.state.TableID && namesake.state.Exported {
 		return fmt.Errorf(`table %q was since dropped, made again and exported, so it cannot give up its name: restore the latest state, and use "tamp table restore --as"`, name)
 	}
-	for path := range condemnedOf(old.Image(), c.imageOf(old.table)) {
+	for path := range condemnedOf(old.Image(), c.imageOf(old.state.TableID)) {
 		// An import that was undone or forgotten has had no object deleted.
-		if !past.hasImported(old.table, path) || c.hasImported(old.table, path) {
+		if !past.hasImported(old.state.TableID, path) || c.hasImported(old.state.TableID, path) {
 			return fmt.Errorf("table %q had the file %s, which may have been deleted since: choose a later time, or a backup", name, path)
 		}
 	}
@@ -102,41 +102,41 @@ func (c *Catalog) checkRevival(past *Catalog, old *Table) error {
 
 // revive gives an empty table its past.
 func (c *Catalog) revive(old *Table, forgotImports bool) {
-	t := c.table(old.table)
+	t := c.table(old.state.TableID)
 	if t == nil {
 		// It was dropped and forgotten, and a tag that is unsettled must not find it back.
-		undoing.of(c).noteTable(&Table{tableState: tableState{folder: old.folder, spec: old.spec, dropped: true, producers: newProducers()}})
-		t = c.addTable(old.table, old.spec)
+		undoing.of(c).noteTable(&Table{state: table.State{Folder: old.state.Folder, Spec: old.state.Spec, Dropped: true, ProducerMap: table.NewProducers()}})
+		t = c.addTable(old.state.TableID, old.state.Spec)
 	}
 	c.touch(t)
 	live := &fileset.Set{}
 	for run := range old.Runs {
 		undoing.of(c).noteRun(t, run.Place, "")
 		for f := range run.EachFile() {
-			live.Add(t.path(f.Origin, f.Name), 0)
+			live.Add(t.state.Path(f.Origin, f.Name), 0)
 		}
 	}
 	successors := changedSuccessors(old, t)
 	c.takeOutOfLeft(t, live, successors)
 
-	now := t.tableState
-	t.tableState = old.tableState
-	t.garbage, t.condemned, t.unneeded, t.importedRuns = now.garbage, now.condemned, now.unneeded, max(now.importedRuns, old.importedRuns)
-	t.kept, t.builds, t.lastPosition = now.kept, c.builds.names, max(now.lastPosition, old.lastPosition)
-	if forgotImports && old.lastPosition == Position(old.importedRuns) {
-		t.importedRuns = uint64(t.lastPosition) // The writes that followed are gone too, so they may be repeated.
+	now := t.state
+	t.state = old.state
+	t.state.Garbage, t.state.Condemned, t.state.UnneededLog, t.state.ImportedRuns = now.Garbage, now.Condemned, now.UnneededLog, max(now.ImportedRuns, old.state.ImportedRuns)
+	t.state.Kept, t.state.Builds, t.state.LastPosition = now.Kept, c.builds.names, max(now.LastPosition, old.state.LastPosition)
+	if forgotImports && old.state.LastPosition == Position(old.state.ImportedRuns) {
+		t.state.ImportedRuns = uint64(t.state.LastPosition) // The writes that followed are gone too, so they may be repeated.
 	}
-	t.runs = runstore.NewList(c.pager)
-	old.Image().runs.FullPages(nil, func(page []byte) bool {
+	t.state.RunList = runstore.NewList(c.pager)
+	old.Image().RunList().FullPages(nil, func(page []byte) bool {
 		c.loadPage(t, string(page))
 		return true
 	})
-	t.deletingPaused, t.exported, t.borrowed = now.deletingPaused, now.exported, now.borrowed || old.borrowed
-	t.wasHandedOver = now.wasHandedOver || old.wasHandedOver
+	t.state.DeletingPaused, t.state.Exported, t.state.Borrowed = now.DeletingPaused, now.Exported, now.Borrowed || old.state.Borrowed
+	t.state.WasHandedOver = now.WasHandedOver || old.state.WasHandedOver
 	// Readers may have cached something by either.
-	t.version, t.revision = max(now.version, old.version)+1, max(now.revision, old.revision)+1
-	c.reviveKeepers(t, now.deletions.GetEnded(), len(successors) > 0)
-	c.noteRevived(t, now.dropped)
+	t.state.Version, t.state.Revision = max(now.Version, old.state.Version)+1, max(now.Revision, old.state.Revision)+1
+	c.reviveKeepers(t, now.Deletions.GetEnded(), len(successors) > 0)
+	c.noteRevived(t, now.Dropped)
 	c.noteAbandoned(t, &now)
 }
 
@@ -144,12 +144,12 @@ func (c *Catalog) revive(old *Table, forgotImports bool) {
 // An earlier rewind brought those files back, and they left again. They must now wait for the past's outputs to be checked.
 func changedSuccessors(past, present *Table) map[string]string {
 	var now fileset.Set
-	for path, by := range present.successors {
+	for path, by := range present.state.Successors {
 		now.Add(path, 0)
 		now.Add(path+by, 1)
 	}
 	changed, none := map[string]string{}, string(runstore.AppendSuccessor(nil, Successor{}))
-	for path, by := range past.successors {
+	for path, by := range past.state.Successors {
 		if by != none && now.Has(path, 0) && !now.Has(path+by, 1) {
 			changed[strings.Clone(path)] = by
 		}
@@ -157,55 +157,30 @@ func changedSuccessors(past, present *Table) map[string]string {
 	return changed
 }
 
-// successors yields the path and the packed successor of each file that has left the table and may still be in the store.
-func (t *tableState) successors(yield func(path, by string) bool) {
-	each := func(by Successor, files iter.Seq2[Origin, string]) bool {
-		packed := string(runstore.AppendSuccessor(nil, by))
-		for from, name := range files {
-			if !yield(t.path(from, name), packed) {
-				return false
-			}
-		}
-		return true
-	}
-	for k := range t.kept.all {
-		if by, _ := k.parse(); !each(by, k.files) {
-			return
-		}
-	}
-	for _, log := range []*garbage.Log{&t.garbage, &t.unneeded} {
-		for record := range log.All {
-			if !each(record.By, record.Files) {
-				return
-			}
-		}
-	}
-}
-
 // takeOutOfLeft takes files out of every record of those that have left a table, and gives others new successors.
 func (c *Catalog) takeOutOfLeft(t *Table, files *fileset.Set, successors map[string]string) {
-	c.unkeep(t, &t.kept.lingering, files, successors)
-	c.unkeep(t, &t.kept.recent, files, successors)
+	c.unkeep(t, &t.state.Kept.Lingering, files, successors)
+	c.unkeep(t, &t.state.Kept.Recent, files, successors)
 	c.takeOutOfGarbage(t, files, successors)
 }
 
 // unkeep takes files out of a table's records of what backups name, and gives others new successors.
-func (c *Catalog) unkeep(t *Table, q *keptQueue, files *fileset.Set, successors map[string]string) {
+func (c *Catalog) unkeep(t *Table, q *table.KeptQueue, files *fileset.Set, successors map[string]string) {
 	for left := q.Len(); left > 0; left -= min(left, recordsPerRelief) {
-		c.takeKept(t, q, min(left, recordsPerRelief), func(k keptRuns) {
-			by, packed := k.parse()
+		c.takeKept(t, q, min(left, recordsPerRelief), func(k table.KeptRuns) {
+			by, packed := k.Parse()
 			own, runsBy := string(runstore.AppendSuccessor(nil, by)), map[string][]byte{}
 			for run := range runstore.Each(packed) {
 				// Each is a run of one file.
 				for f := range run.EachFile() {
-					if path := t.path(f.Origin, f.Name); !files.Has(path, 0) {
+					if path := t.state.Path(f.Origin, f.Name); !files.Has(path, 0) {
 						by := cmp.Or(successors[path], own)
 						runsBy[by] = append(runsBy[by], run.Record...)
 					}
 				}
 			}
 			for _, by := range slices.Sorted(maps.Keys(runsBy)) {
-				c.addKept(t, q, keptRuns{k.first, k.last, by + string(runsBy[by])})
+				c.addKept(t, q, table.KeptRuns{First: k.First, Last: k.Last, Record: by + string(runsBy[by])})
 			}
 		})
 		c.relieve(t)
@@ -232,7 +207,7 @@ func (c *Catalog) takeOutOfGarbage(t *Table, files *fileset.Set, successors map[
 		bytesEach := record.Bytes / max(record.CountFiles(), 1) // Their own sizes are not kept.
 		var left fileGroup
 		for from, name := range record.Files {
-			path := t.path(from, name)
+			path := t.state.Path(from, name)
 			switch by, changed := successors[path]; {
 			case files.Has(path, 0):
 			case changed:
@@ -245,18 +220,18 @@ func (c *Catalog) takeOutOfGarbage(t *Table, files *fileset.Set, successors map[
 		return append(garbage.AppendHead(nil, record), left.names...), left
 	}
 	condemned, others := movedFiles{}, movedFiles{}
-	c.rewriteLog(t, &t.garbage, func(number uint64, packed string) ([]byte, fileGroup) {
-		if t.isCondemned(number) {
+	c.rewriteLog(t, &t.state.Garbage, func(number uint64, packed string) ([]byte, fileGroup) {
+		if t.state.IsCondemned(number) {
 			return strip(packed, condemned)
 		}
 		return strip(packed, others)
 	})
-	if t.unneeded.Totals().Files > 0 {
-		c.rewriteLog(t, &t.unneeded, func(_ uint64, packed string) ([]byte, fileGroup) { return strip(packed, condemned) })
+	if t.state.UnneededLog.Totals().Files > 0 {
+		c.rewriteLog(t, &t.state.UnneededLog, func(_ uint64, packed string) ([]byte, fileGroup) { return strip(packed, condemned) })
 	}
-	before := t.garbage.Last()
+	before := t.state.Garbage.Last()
 	c.addMoved(t, condemned)
-	t.condemnAhead(before)
+	t.state.CondemnAhead(before)
 	c.addMoved(t, others)
 }
 
@@ -280,7 +255,7 @@ func (c *Catalog) rewriteLog(t *Table, log *garbage.Log, rewrite func(number uin
 func (c *Catalog) addMoved(t *Table, moved movedFiles) {
 	for _, by := range slices.Sorted(maps.Keys(moved)) {
 		g, packed := moved[by], runstore.NewReader(by)
-		if c.addGarbage(t, g.names, g.files, g.bytes, packed.Successor()); t.garbage.Last()%recordsPerRelief == 0 {
+		if c.addGarbage(t, g.names, g.files, g.bytes, packed.Successor()); t.state.Garbage.Last()%recordsPerRelief == 0 {
 			c.relieve(t)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/tamp/internal/core/view/collect"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -56,8 +57,8 @@ func (c *backedUp) mergeAll() {
 
 // collectAll reports every condemned removal as deleted, or as held.
 func (c *backedUp) collectAll(hold bool) {
-	report := &wire.Collected{Table: uint64(c.Table("t").table), Incarnation: c.Incarnation()}
-	for removal := range c.DueGarbage(1)[0].Due {
+	report := &wire.Collected{Table: uint64(c.Table("t").state.TableID), Incarnation: c.Incarnation()}
+	for removal := range collect.OpenGarbage(c.DueGarbage(1))[0].Due {
 		if report.Through = removal.Number; hold {
 			report.Hold = append(report.Hold, removal.Number)
 		}
@@ -78,7 +79,7 @@ func TestInputsWaitForTheOutputThatASecondRewindBringsBack(t *testing.T) {
 		t.Run(fmt.Sprintf("%+v", tc), func(t *testing.T) {
 			c := newBackedUp()
 			if tc.imported {
-				req := &tampv1.ImportRequest{Table: "t", Id: uint64(c.Table("t").table)}
+				req := &tampv1.ImportRequest{Table: "t", Id: uint64(c.Table("t").state.TableID)}
 				for _, path := range []string{"old/a", "old/b"} {
 					req.Runs = append(req.Runs, &tampv1.Run{Files: []*tampv1.File{{Path: path, Bytes: 1, Rows: 1}}})
 				}
@@ -129,7 +130,7 @@ func TestInputsWaitForTheOutputThatASecondRewindBringsBack(t *testing.T) {
 			}
 			condemnAll(c.Catalog)
 			waiting := map[string]bool{}
-			for removal := range c.DueGarbage(1)[0].Due {
+			for removal := range collect.OpenGarbage(c.DueGarbage(1))[0].Due {
 				for _, path := range slices.Concat(removal.Paths, removal.Imported()) {
 					if len(removal.Outputs) == 1 && output[removal.Outputs[0].Path] {
 						waiting[path] = true
@@ -171,7 +172,7 @@ func TestADeletionIsNotErasedWhileFilesThatARewindBroughtBackRemain(t *testing.T
 func TestAnImportThatARewindForgotIsDoneAgainAndThenMayBeRevived(t *testing.T) {
 	c := newBackedUp()
 	empty := reloaded(t, c.Catalog)
-	req := &tampv1.ImportRequest{Table: "t", Id: uint64(c.Table("t").table), Runs: []*tampv1.Run{{Files: []*tampv1.File{{Path: "old/a", Bytes: 1, Rows: 1}}}}}
+	req := &tampv1.ImportRequest{Table: "t", Id: uint64(c.Table("t").state.TableID), Runs: []*tampv1.Run{{Files: []*tampv1.File{{Path: "old/a", Bytes: 1, Rows: 1}}}}}
 	c.do(&wire.Command{Op: &wire.Command_Import{Import: req}})
 	imported := reloaded(t, c.Catalog)
 	c.do(dropOf(c, &tampv1.Cells{}))

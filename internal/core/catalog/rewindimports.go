@@ -10,6 +10,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/fileset"
 	"github.com/quarrystone/tamp/internal/core/hashtrie"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/table"
 )
 
 // A rewind forgets later imports, as an undo does. Their objects are the user's again, and become no garbage. Only an
@@ -108,12 +109,12 @@ func (c *Catalog) Unreserve(reserved []Reserved, head, past *Catalog) {
 
 func (c *Catalog) outlastsRewind(past *Catalog, id TableID) bool {
 	old := past.peek(id)
-	return old != nil && !old.dropped || c.isExported(id)
+	return old != nil && !old.state.Dropped || c.isExported(id)
 }
 
 func (c *Catalog) isExported(id TableID) bool {
 	t := c.peek(id)
-	return t != nil && t.exported
+	return t != nil && t.state.Exported
 }
 
 // rewindImports follows the drops. It returns the tables whose later imports it has forgotten, and those that must count as borrowed.
@@ -133,7 +134,7 @@ func (c *Catalog) rewindImports(past *Catalog) (forgotten, borrowed map[TableID]
 			}
 		case c.isExported(id):
 			// A repeat must fail, since its runs would pass for present.
-			next, borrowed[id] = ledgerEntry{id, mix(change.now.fingerprint, change.hash) | 1}, true
+			next, borrowed[id] = ledgerEntry{id, table.Mix(change.now.fingerprint, change.hash) | 1}, true
 		default:
 			forgotten[id] = true
 		}
@@ -162,13 +163,13 @@ func (c *Catalog) hasImported(id TableID, path string) bool {
 func (c *Catalog) forgetObjects(t *Table) {
 	var objects fileset.Set
 	note := func(from Origin, path string) bool {
-		if from.Counter == 0 && !c.hasImported(t.table, path) {
+		if from.Counter == 0 && !c.hasImported(t.state.TableID, path) {
 			objects.Add(path, 0)
 		}
 		return true
 	}
-	t.known(note)
-	for record := range t.unneeded.All {
+	t.state.KnownFiles(note)
+	for record := range t.state.UnneededLog.All {
 		record.Files(note)
 	}
 	c.touch(t)

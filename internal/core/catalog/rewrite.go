@@ -3,15 +3,13 @@ package catalog
 import (
 	"slices"
 
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // A rewrite is a Merge that also changes rows. It is reserved, cut, retried and narrowed as any other. But a chore finds its
 // runs, it takes only the files that its kind wants, and its jobs go only to workers that declare a capability.
-
-// MaxOpenRewrites is how many merges in parts keep a table from starting a rewrite. Their runs stay in memory.
-const MaxOpenRewrites = 1024
 
 // A rewriteKind is all that differs between rewrites.
 type rewriteKind struct {
@@ -45,10 +43,10 @@ func init() {
 
 // RewriteCapability returns what a worker declares to get the table's jobs of a kind of rewrite.
 func (t *Table) RewriteCapability(kind wire.RewriteKind) string {
-	if kind == wire.RewriteKind_REWRITE_KIND_DELETE && t.isSweeping() {
+	if kind == wire.RewriteKind_REWRITE_KIND_DELETE && t.state.IsSweeping() {
 		return sweeping
 	}
-	return t.spec.GetFormat() + rewriteKinds[kind].capability
+	return t.state.Spec.GetFormat() + rewriteKinds[kind].capability
 }
 
 // RoomForRewrites returns how many more may start.
@@ -56,7 +54,7 @@ func (t *Table) RoomForRewrites() int {
 	if !t.Merging() {
 		return 0
 	}
-	return max(0, MaxOpenRewrites-len(t.merges))
+	return max(0, table.MaxOpenRewrites-len(t.merges))
 }
 
 func (c *Catalog) needsOfRewrites(req *wire.StartRewrites) {
@@ -111,9 +109,9 @@ func (m *Merge) Rewrites() (rewrites, inPlace bool) {
 }
 
 // Islands is [Islands] for some of the merge's runs, with the files marked that a rewrite wants. The merge may be nil.
-func (m *Merge) Islands(runs []Run) []Island {
+func (m *Merge) Islands(runs []Run) []table.Island {
 	if kind := m.rewrite(); kind != nil {
-		return islandsOf(runs, m.unlessJudged(kind.wanted(m)))
+		return table.IslandsOf(runs, m.unlessJudged(kind.wanted(m)))
 	}
 	return Islands(runs)
 }

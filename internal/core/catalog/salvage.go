@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -49,7 +50,7 @@ func EachUpload(in *wire.Ingest) func(yield func(name string, bytes uint64) bool
 
 // PathOf returns the path of one of an ingest's files.
 func PathOf(root string, in *wire.Ingest, name string) string {
-	return folder{root, TableID(in.GetTable())}.path(Origin{Incarnation: in.GetIncarnation(), Counter: in.GetCounter()}, name)
+	return table.Folder{Root: root, TableID: TableID(in.GetTable())}.Path(Origin{Incarnation: in.GetIncarnation(), Counter: in.GetCounter()}, name)
 }
 
 // prefixOf returns the start of an ingest's paths.
@@ -102,7 +103,7 @@ func (c *Catalog) termsOf(list *wire.LostIngests) uint64 {
 	if t == nil {
 		return 0
 	}
-	return mix(uint64(t.table), xxhash.Sum64String(t.spec.GetFormatOptions()), xxhash.Sum64String(t.spec.GetSchema()), xxhash.Sum64String(Unpublished(t.spec)))
+	return table.Mix(uint64(t.state.TableID), xxhash.Sum64String(t.state.Spec.GetFormatOptions()), xxhash.Sum64String(t.state.Spec.GetSchema()), xxhash.Sum64String(Unpublished(t.state.Spec)))
 }
 
 // A prospect is a table as it is, or as it would be part-way through a list.
@@ -120,7 +121,7 @@ type prospect struct {
 func (c *Catalog) prospectOf(list *wire.LostIngests, step *wire.SalvageStep) *prospect {
 	p := &prospect{Table: c.Table(list.Spec.GetName()), list: list, step: step, missing: slices.Sorted(slices.Values(step.Missing)), writes: list.WritesGivenUp}
 	if p.Table != nil {
-		p.writes += p.writesSum
+		p.writes += p.state.WritesSum
 	}
 	return p
 }
@@ -143,11 +144,11 @@ type writeHash struct{ rows, digest, files uint64 }
 
 func (w *writeHash) add(f *File) {
 	w.rows, w.digest = w.rows+f.Rows, w.digest+f.Digest
-	w.files = mix(w.files, uint64(f.Checksum), xxhash.Sum64String(f.MinKey), xxhash.Sum64String(f.MaxKey))
+	w.files = table.Mix(w.files, uint64(f.Checksum), xxhash.Sum64String(f.MinKey), xxhash.Sum64String(f.MaxKey))
 }
 
 func (w *writeHash) of(run *Run) uint64 {
-	return mix(run.Bytes, w.rows, w.digest, uint64(run.Window), xxhash.Sum64String(run.Partition), w.files)
+	return table.Mix(run.Bytes, w.rows, w.digest, uint64(run.Window), xxhash.Sum64String(run.Partition), w.files)
 }
 
 func hashOfLost(in *wire.Ingest) (sum uint64) {
@@ -176,14 +177,14 @@ func (c *Catalog) judgeLost(p *prospect, in *wire.Ingest) (replayed bool, obstac
 		return false, `there is no such table now: bring it back with "tamp table restore", or create it as it was`
 	}
 	// A namesake's sequences say nothing of this table's.
-	if (uint64(p.table) == p.list.Predecessor || p.isSuccessor()) && !p.step.UndoDeletions {
+	if (uint64(p.state.TableID) == p.list.Predecessor || p.isSuccessor()) && !p.step.UndoDeletions {
 		return false, p.outOfOrder(in)
 	}
 	var last uint64
 	if in.Producer != "" {
-		producer := p.producer(in.Producer)
-		if last = max(producer.sequence, p.sequences[in.Producer]); in.Sequence <= producer.sequence {
-			switch difference, alike := producer.compare(in.Sequence, c.summaryOf(p.Table, resultOfLost(in))); {
+		producer := p.state.FindProducer(in.Producer)
+		if last = max(producer.Sequence, p.sequences[in.Producer]); in.Sequence <= producer.Sequence {
+			switch difference, alike := producer.Compare(in.Sequence, c.summaryOf(p.Table, resultOfLost(in))); {
 			case difference != "":
 				return false, fmt.Sprintf("sequence %d of producer %q has since been committed with %s", in.Sequence, in.Producer, difference)
 			case !alike:
@@ -204,17 +205,17 @@ func (c *Catalog) judgeLost(p *prospect, in *wire.Ingest) (replayed bool, obstac
 		return false, "the store lacks its upload"
 	case p.step.Misfit != "":
 		return false, p.step.Misfit
-	case p.Phase() == PhaseOpen && p.takesImports() && p.importedRuns < in.ImportedRuns:
+	case p.Phase() == table.PhaseOpen && p.state.TakesImports() && p.state.ImportedRuns < in.ImportedRuns:
 		return false, "it followed an import that the table lacks, and would shut that out: repeat the import first. To do without it, write any row to the table"
-	case p.Phase() != PhaseOpen:
-		return false, cmp.Or(p.noWrites(), p.Phase().NoReads(p.spec.GetName()))
+	case p.Phase() != table.PhaseOpen:
+		return false, cmp.Or(p.state.NoWrites(), p.Phase().NoReads(p.state.Spec.GetName()))
 	}
 	for run := range runstore.Each(string(in.Runs)) {
 		if reason := c.closedCell(p.Table, run.Cell, entrance{}); reason != "" {
 			return false, reason
 		}
 	}
-	undone := p.deletedSince
+	undone := p.state.DeletedSince
 	if c.Level() >= wire.Level4 {
 		if reason := p.misplacedCopy(in); reason != "" {
 			return false, reason
@@ -242,7 +243,7 @@ func (c *Catalog) tally(did *tampv1.TableSalvage, giveUp bool, in *wire.Ingest, 
 	case replayed:
 		did.Replayed++
 	case obstacle == "":
-		did.Committed, did.Rows = did.Committed+1, did.Rows+sumRuns(string(in.Runs)).rows
+		did.Committed, did.Rows = did.Committed+1, did.Rows+sumRuns(string(in.Runs)).Rows
 	case giveUp:
 		if did.GivenUp++; len(did.Forgotten) < MaxForgottenNamed {
 			did.Forgotten = append(did.Forgotten, did.Obstacle)
@@ -279,7 +280,7 @@ func (c *Catalog) salvageFirst(owner uint64, index int, step *wire.SalvageStep, 
 	replayed, obstacle := c.judgeLost(p, in)
 	switch sound := !replayed && obstacle == ""; {
 	case sound && step.Kind == wire.SalvageStep_KIND_BEGIN:
-		return cmp.Or(c.leaseTable(owner, p.spec.GetName(), wire.LeaseKind_LEASE_KIND_INGEST), &wire.Outcome{})
+		return cmp.Or(c.leaseTable(owner, p.state.Spec.GetName(), wire.LeaseKind_LEASE_KIND_INGEST), &wire.Outcome{})
 	case sound:
 		if answer := c.commitCopy(owner, p.Table, in, wire.TokenOf(step.Token)); answer != nil {
 			return answer
@@ -308,13 +309,13 @@ func (c *Catalog) commitCopy(owner uint64, t *Table, in *wire.Ingest, token wire
 		return answer
 	case c.Fenced():
 		return c.endLate(l, fencedReason)
-	case l.table != t || l.kind != wire.LeaseKind_LEASE_KIND_INGEST || !c.issuedTokens().has(l.counter):
+	case l.table != t || l.kind != wire.LeaseKind_LEASE_KIND_INGEST || !c.issuedTokens().Has(l.counter):
 		return c.endLate(l, "the table was replaced, or the cluster restarted, while the files were copied")
 	}
 	result := resultOfLost(in)
 	if fault := c.commitIngest(l, result, Origin{Incarnation: c.Incarnation(), Counter: l.counter}, in); fault != nil {
 		return fault
 	}
-	c.closeLease(l, committedVerdict(t.version, wholeFingerprint(result)))
+	c.closeLease(l, committedVerdict(t.state.Version, wholeFingerprint(result)))
 	return nil
 }

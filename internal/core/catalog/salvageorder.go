@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
-	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -20,10 +20,7 @@ import (
 const maxDrops = 64
 
 // The ends of the obstacles that a request can lift.
-const (
-	addUndoDeletions = "add --undo-deletions"
-	addAsNewest      = "add --as-newest"
-)
+const addAsNewest = "add --as-newest"
 
 // noteDrop precedes an operator's drop of cells.
 func (c *Catalog) noteDrop(t *Table, cells *tampv1.Cells, fingerprint uint64) {
@@ -31,28 +28,9 @@ func (c *Catalog) noteDrop(t *Table, cells *tampv1.Cells, fingerprint uint64) {
 		return
 	}
 	d := c.changeDeletions(t)
-	d.LastRequest = mix(fingerprint, t.revision, c.lastCounter, uint64(c.timeMs))
+	d.LastRequest = table.Mix(fingerprint, t.state.Revision, c.lastCounter, uint64(c.timeMs))
 	d.ForgotDrops = d.ForgotDrops || len(d.Drops) == maxDrops
-	d.Drops = append(slices.Clip(d.Drops[max(0, len(d.Drops)+1-maxDrops):]), &tampv1.Deletion{Number: d.Last, Request: d.LastRequest, Cells: clone(cells)})
-}
-
-func isDrop(removal *tampv1.Deletion) bool {
-	return removal.State == tampv1.DeletionState_DELETION_STATE_UNSPECIFIED
-}
-
-// removals returns the deletions and the drops of cells that the table remembers, oldest first.
-func (t *tableState) removals() (all []*tampv1.Deletion) {
-	for _, d := range t.allDeletions() {
-		all = append(all, d.Shown)
-	}
-	all = append(all, t.deletions.GetDrops()...)
-	slices.SortStableFunc(all, func(a, b *tampv1.Deletion) int { return int(a.Number - b.Number) })
-	return all
-}
-
-// countThrough returns how many removals there are up to the one with a request, or 0 if none has it.
-func countThrough(removals []*tampv1.Deletion, request uint64) int {
-	return 1 + slices.IndexFunc(removals, func(d *tampv1.Deletion) bool { return d.Request == request })
+	d.Drops = append(slices.Clip(d.Drops[max(0, len(d.Drops)+1-maxDrops):]), &tampv1.Deletion{Number: d.Last, Request: d.LastRequest, Cells: table.CloneMessage(cells)})
 }
 
 // compareTables notes in a new list how its table differs between the local history and this one, which is being adopted.
@@ -65,25 +43,25 @@ func (c *Catalog) compareTables(local *Catalog, list *wire.LostIngests) {
 		}
 		t := history.peek(id)
 		list.Unsure = !known && history.forgotten(id)
-		return history.forgotten(id) || t != nil && t.dropped && t.spec.GetName() == list.Spec.GetName()
+		return history.forgotten(id) || t != nil && t.state.Dropped && t.state.Spec.GetName() == list.Spec.GetName()
 	}
-	switch list.Removals = lost.removals(); {
+	switch list.Removals = lost.state.Removals(); {
 	case adopted == nil:
 		// An operator brings it back for the salvage. But the new table will not know of the old one's last removals.
-		if list.Absent = true; hadDropped(c, lost.table) && c.hasTable(lost.table) {
-			last := c.peek(lost.table).deletions.GetLastRequest()
-			list.Dropped = last != 0 && countThrough(list.Removals, last) == 0
+		if list.Absent = true; hadDropped(c, lost.state.TableID) && c.hasTable(lost.state.TableID) {
+			last := c.peek(lost.state.TableID).state.Deletions.GetLastRequest()
+			list.Dropped = last != 0 && table.CountThrough(list.Removals, last) == 0
 		}
 		return
-	case hadDropped(local, adopted.table):
-		list.Predecessor = uint64(adopted.table)
-	case hadDropped(c, lost.table):
-		list.Successor = uint64(adopted.table)
+	case hadDropped(local, adopted.state.TableID):
+		list.Predecessor = uint64(adopted.state.TableID)
+	case hadDropped(c, lost.state.TableID):
+		list.Successor = uint64(adopted.state.TableID)
 	}
-	list.AdoptedRemoval = adopted.deletions.GetLastRequest()
-	for _, shared := range slices.Backward(adopted.removals()) {
+	list.AdoptedRemoval = adopted.state.Deletions.GetLastRequest()
+	for _, shared := range slices.Backward(adopted.state.Removals()) {
 		// One that is open again looks lost to an operator, who may repeat it.
-		if n := countThrough(list.Removals, shared.Request); n > 0 && (!isOpen(shared) || isOpen(list.Removals[n-1])) {
+		if n := table.CountThrough(list.Removals, shared.Request); n > 0 && (!isOpen(shared) || isOpen(list.Removals[n-1])) {
 			list.Removals, list.AfterRemoval = list.Removals[n:], shared.Request
 			break
 		}
@@ -96,8 +74,8 @@ func (c *Catalog) noteDropOfTable(t *Table) {
 		return
 	}
 	for i, list := range salvage.get(c).GetLists() {
-		madeInVain := list.Absent && t.lastPosition == 0 && t.deletions.GetLastRequest() == 0
-		if list.Spec.GetName() == t.spec.GetName() && list.Predecessor != uint64(t.table) && !madeInVain {
+		madeInVain := list.Absent && t.state.LastPosition == 0 && t.state.Deletions.GetLastRequest() == 0
+		if list.Spec.GetName() == t.state.Spec.GetName() && list.Predecessor != uint64(t.state.TableID) && !madeInVain {
 			had := salvage.get(c)
 			next := &wire.Salvage{Lists: slices.Clone(had.Lists), LastNumber: had.LastNumber, Unlisted: had.Unlisted}
 			next.Lists[i] = withIngests(list, list.Ingests)
@@ -108,10 +86,14 @@ func (c *Catalog) noteDropOfTable(t *Table) {
 }
 
 // isSuccessor reports whether the table has taken the name of the list's own, which was dropped.
-func (p *prospect) isSuccessor() bool { return p.list.Dropped || uint64(p.table) == p.list.Successor }
+func (p *prospect) isSuccessor() bool {
+	return p.list.Dropped || uint64(p.state.TableID) == p.list.Successor
+}
 
 // IsSalvagedCopy reports whether a salvage committed an ingest, which then has its original's id.
-func IsSalvagedCopy(in *wire.Ingest) bool { return in.Id != mix(uint64(in.Incarnation), in.Counter) }
+func IsSalvagedCopy(in *wire.Ingest) bool {
+	return in.Id != table.Mix(uint64(in.Incarnation), in.Counter)
+}
 
 // withIngests returns a list like another.
 func withIngests(list *wire.LostIngests, ingests []*wire.Ingest) *wire.LostIngests {
@@ -127,7 +109,7 @@ func (p *prospect) misplacedCopy(in *wire.Ingest) string {
 	case rules.RestoredFrom(in.Producer) == 0:
 	case p.list.Spec.GetRestoring() != "":
 		return `it is part of a restore of the table that had not ended: repeat that with "tamp table restore"`
-	case in.Sequence == 1 && p.lastPosition > 0:
+	case in.Sequence == 1 && p.state.LastPosition > 0:
 		return `it is part of a restore of the table, whose rows may count twice beside those that it has now. Repeat "tamp table restore" if they are missing, and give this up`
 	case in.Sequence == 1:
 		return `it is part of a restore of the table, which also brought sequences and joined windows: drop the empty table, and repeat "tamp table restore". ` +
@@ -139,35 +121,35 @@ func (p *prospect) misplacedCopy(in *wire.Ingest) string {
 // outOfOrder says which removal of rows a lost ingest would undo, or be undone by. It returns "" if there is none.
 func (p *prospect) outOfOrder(in *wire.Ingest) string {
 	switch {
-	case uint64(p.table) == p.list.Predecessor && p.list.Unsure:
-		return "it may have come after the table was dropped and made again. If the lost changes include that, repeat it first. Otherwise keep the table, and " + addUndoDeletions
-	case uint64(p.table) == p.list.Predecessor:
+	case uint64(p.state.TableID) == p.list.Predecessor && p.list.Unsure:
+		return "it may have come after the table was dropped and made again. If the lost changes include that, repeat it first. Otherwise keep the table, and " + table.AddUndoDeletions
+	case uint64(p.state.TableID) == p.list.Predecessor:
 		return `it came after the table was dropped and made again, which was lost too. Repeat that first: "tamp resume TABLE --deleting", the drop, ` +
-			"and the creation or the restore. To keep the dropped table instead, and put these rows in it, " + addUndoDeletions
+			"and the creation or the restore. To keep the dropped table instead, and put these rows in it, " + table.AddUndoDeletions
 	case p.isSuccessor():
-		return "its table has since been dropped, and another has its name. To put these rows in that one, " + addUndoDeletions
+		return "its table has since been dropped, and another has its name. To put these rows in that one, " + table.AddUndoDeletions
 	}
 	later, lacking, forgotten := p.removalsAround(in)
-	if numbers := deletionsAmong(later); len(numbers) > 0 {
-		return undoesDeletions(numbers)
+	if numbers := table.DeletionsAmong(later); len(numbers) > 0 {
+		return table.UndoesDeletions(numbers)
 	}
 	for _, d := range later {
-		if p.touches(in, d.Cells) {
-			return fmt.Sprintf("it may be older than %s, and bring back its rows. To go ahead, %s, and then repeat that", describeRemoval(d), addUndoDeletions)
+		if p.state.Touches(in, d.Cells) {
+			return fmt.Sprintf("it may be older than %s, and bring back its rows. To go ahead, %s, and then repeat that", describeRemoval(d), table.AddUndoDeletions)
 		}
 	}
 	if forgotten {
-		return fmt.Sprintf("cells have been dropped over %d times since, and it may bring back their rows. To go ahead, %s, and then repeat those drops", maxDrops, addUndoDeletions)
+		return fmt.Sprintf("cells have been dropped over %d times since, and it may bring back their rows. To go ahead, %s, and then repeat those drops", maxDrops, table.AddUndoDeletions)
 	}
 	for _, d := range lacking {
 		switch {
-		case !p.touches(in, d.Cells):
-		case p.hasPaused(d):
+		case !p.state.Touches(in, d.Cells):
+		case p.state.HasPaused(d):
 			return fmt.Sprintf(`it came after deletion %d, which is open again and paused. A repeat of that would take these rows: first run "tamp resume TABLE --retention", or %s`,
-				d.Number, addUndoDeletions)
+				d.Number, table.AddUndoDeletions)
 		default:
 			return fmt.Sprintf("it came after %s, which was lost too, and would take these rows if it were repeated later. Repeat that first. If it is no longer wanted, %s",
-				describeRemoval(d), addUndoDeletions)
+				describeRemoval(d), table.AddUndoDeletions)
 		}
 	}
 	return ""
@@ -176,18 +158,18 @@ func (p *prospect) outOfOrder(in *wire.Ingest) string {
 // removalsAround returns those that the table has had and an ingest did not follow, and those that it followed and the table lacks.
 // It also reports whether the table has forgotten some of the first kind.
 func (p *prospect) removalsAround(in *wire.Ingest) (later, lacking []*tampv1.Deletion, forgotten bool) {
-	after, all := in.AfterDeletion, p.removals()
-	followed := p.list.Removals[:countThrough(p.list.Removals, after)]
+	after, all := in.AfterDeletion, p.state.Removals()
+	followed := p.list.Removals[:table.CountThrough(p.list.Removals, after)]
 	if lacking = slices.Clone(followed); len(lacking) > 0 {
 		after = p.list.AfterRemoval
 	}
-	first, firstRepeat := countThrough(all, after), countThrough(all, p.list.AdoptedRemoval)
+	first, firstRepeat := table.CountThrough(all, after), table.CountThrough(all, p.list.AdoptedRemoval)
 	for i, d := range all[first:] {
 		repeated := slices.IndexFunc(lacking, func(lost *tampv1.Deletion) bool {
 			return first+i >= firstRepeat && repeats(d, lost)
 		})
 		switch {
-		case tookNothing(d) || countThrough(followed, d.Request) > 0:
+		case table.TookNothing(d) || table.CountThrough(followed, d.Request) > 0:
 		case repeated >= 0:
 			lacking = slices.Delete(lacking, repeated, repeated+1)
 		default:
@@ -195,54 +177,21 @@ func (p *prospect) removalsAround(in *wire.Ingest) (later, lacking []*tampv1.Del
 		}
 	}
 	lacking = slices.DeleteFunc(lacking, func(d *tampv1.Deletion) bool {
-		return isCancelled(d) || countThrough(all, d.Request) > 0 && !p.hasPaused(d)
+		return table.IsCancelled(d) || table.CountThrough(all, d.Request) > 0 && !p.state.HasPaused(d)
 	})
-	return later, lacking, p.deletions.GetForgotDrops() && !slices.ContainsFunc(all[:first], isDrop)
+	return later, lacking, p.state.Deletions.GetForgotDrops() && !slices.ContainsFunc(all[:first], table.IsDrop)
 }
 
 // repeats reports whether two removals are sure to be alike. An earlier release's door cut a long description short, with no hash.
 func repeats(d, lost *tampv1.Deletion) bool {
-	return d.Description == lost.Description && !strings.HasSuffix(d.Description, "...") && isDrop(d) == isDrop(lost) && proto.Equal(d.Cells, lost.Cells)
-}
-
-func (t *tableState) hasPaused(d *tampv1.Deletion) bool {
-	return t.DeletionsPaused() && indexOfRequest(t.deletions.GetOpen(), d.Request) >= 0
+	return d.Description == lost.Description && !strings.HasSuffix(d.Description, "...") && table.IsDrop(d) == table.IsDrop(lost) && proto.Equal(d.Cells, lost.Cells)
 }
 
 func isOpen(d *tampv1.Deletion) bool { return d.State == tampv1.DeletionState_DELETION_STATE_OPEN }
 
-func isCancelled(d *tampv1.Deletion) bool {
-	return d.State == tampv1.DeletionState_DELETION_STATE_CANCELLED
-}
-
-// tookNothing reports whether a deletion was cancelled in time. The rows that it took before stay deleted.
-func tookNothing(d *tampv1.Deletion) bool { return isCancelled(d) && d.DeletedRows == 0 }
-
-func deletionsAmong(removals []*tampv1.Deletion) (numbers []uint64) {
-	for _, d := range removals {
-		if !isDrop(d) {
-			numbers = append(numbers, d.Number)
-		}
-	}
-	return numbers
-}
-
-func undoesDeletions(numbers []uint64) string {
-	return fmt.Sprintf(`it may be older than deletions %v of the table, and bring back their rows. To go ahead, %s, and then repeat those: see "tamp table deletions"`, numbers, addUndoDeletions)
-}
-
-func (t *tableState) touches(in *wire.Ingest, cells *tampv1.Cells) bool {
-	for run := range runstore.Each(string(in.Runs)) {
-		if run.In(cells) || t.home(run.Cell).In(cells) {
-			return true
-		}
-	}
-	return false
-}
-
 func describeRemoval(d *tampv1.Deletion) string {
 	text := "the drop of all rows"
-	if !isDrop(d) {
+	if !table.IsDrop(d) {
 		text = fmt.Sprintf("the deletion of rows (%s)", d.Description)
 	}
 	if d.Cells.Partition != nil {
@@ -255,15 +204,6 @@ func describeRemoval(d *tampv1.Deletion) string {
 		text += fmt.Sprint(" through window ", d.Cells.GetMaxWindow())
 	}
 	return text
-}
-
-// deletedSince is outOfOrder at level 3.
-func (t *tableState) deletedSince(in *wire.Ingest) string {
-	all := t.removals()
-	if numbers := deletionsAmong(slices.DeleteFunc(all[countThrough(all, in.GetAfterDeletion()):], isCancelled)); len(numbers) > 0 {
-		return undoesDeletions(numbers)
-	}
-	return ""
 }
 
 // A Consent says which ingests of one list a request to give up covers. The operator has seen only the first obstacle. So
@@ -279,7 +219,7 @@ func (c *Consent) Covers(obstacle string) bool {
 	if c.first == "" {
 		c.first = obstacle
 	}
-	for _, option := range []string{addUndoDeletions, addAsNewest} {
+	for _, option := range []string{table.AddUndoDeletions, addAsNewest} {
 		if strings.Contains(obstacle, option) && (c.Blind || !strings.Contains(c.first, option)) {
 			return false
 		}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -27,14 +28,14 @@ func (c *backedUp) act(t *testing.T, steps string) {
 		case "write":
 			writeWindows(c.Catalog, 1, 1)
 		case "delete":
-			c.do(deleteKey(c.Catalog, mix(c.lastCounter, c.calls), "k"))
+			c.do(deleteKey(c.Catalog, table.Mix(c.lastCounter, c.calls), "k"))
 		case "finish":
-			counts := []*wire.DeletionCount{{Request: c.Table("t").deletions.GetOpen()[0].Shown.Request}}
+			counts := []*wire.DeletionCount{{Request: c.Table("t").state.Deletions.GetOpen()[0].Shown.Request}}
 			c.do(&wire.Command{Op: &wire.Command_DeletionProgress{DeletionProgress: &wire.DeletionProgress{Table: uint64(c.byName["t"]), Incarnation: c.Incarnation(), Counts: counts}}})
 		case "pause", "resume":
 			c.pauseDeletions(c.Table("t"), step == "pause")
 		case "drop1", "drop2":
-			do(`alter_table {table: "t" id: %d revision: %d drop {min_window: %s max_window: %[3]s}}`, c.byName["t"], c.Table("t").revision, step[4:])
+			do(`alter_table {table: "t" id: %d revision: %d drop {min_window: %s max_window: %[3]s}}`, c.byName["t"], c.Table("t").state.Revision, step[4:])
 		case "remake":
 			c.act(t, "unmake make")
 		case "unmake":

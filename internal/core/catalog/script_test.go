@@ -14,6 +14,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/view/collect"
+	"github.com/quarrystone/tamp/internal/core/view/listing"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -44,8 +46,8 @@ func TestScripts(t *testing.T) {
 				filter := &tampv1.ListFilesRequest{}
 				parse(t, d.Input, filter)
 				image := c.Table(filter.GetTable()).Image()
-				fmt.Fprintf(&out, "version %d, backlog %d\n", image.version, image.Backlog())
-				image.List(filter, func(run *tampv1.Run) bool {
+				fmt.Fprintf(&out, "version %d, backlog %d\n", image.Version(), image.Backlog())
+				listing.Runs(image, filter, func(run *tampv1.Run) bool {
 					fmt.Fprint(&out, describeRun(run))
 					if d.HasArg("written") {
 						fmt.Fprint(&out, ", written ", run.GetWritten())
@@ -54,16 +56,16 @@ func TestScripts(t *testing.T) {
 					return true
 				})
 			case "garbage":
-				show := func(what string) func(Removal) bool {
-					return func(r Removal) bool {
+				show := func(what string) func(collect.Removal) bool {
+					return func(r collect.Removal) bool {
 						fmt.Fprintf(&out, "%s %d: %v once %d outputs exist\n", what, r.Number, r.Paths, len(r.Outputs))
 						return true
 					}
 				}
-				for _, g := range c.DueGarbage(10) {
+				for _, g := range collect.OpenGarbage(c.DueGarbage(10)) {
 					g.Due(show("due"))
 				}
-				for _, g := range c.HeldGarbage() {
+				for _, g := range collect.OpenGarbage(c.HeldGarbage()) {
 					g.Held(show("held"))
 				}
 				fmt.Fprintf(&out, "%d files in all\n", c.GarbageFiles())
@@ -74,7 +76,7 @@ func TestScripts(t *testing.T) {
 					}
 				}
 			case "orphans":
-				fmt.Fprintln(&out, c.Sweep([]TableID{64}).Orphans(strings.Fields(d.Input)))
+				fmt.Fprintln(&out, collect.NewSweep(c.Sweep([]TableID{64})).Orphans(strings.Fields(d.Input)))
 			case "tables":
 				for table := range c.TablesAfter(0) {
 					fmt.Fprintf(&out, "table %d %q, dropped: %v\n", table.ID(), table.Spec().GetName(), table.Dropped())

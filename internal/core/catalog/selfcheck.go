@@ -16,16 +16,12 @@ type seal struct {
 	open, broken bool
 }
 
-func (t *tableState) sealSum() uint64 {
-	return mix(uint64(t.table), uint64(t.version), t.revision, uint64(t.lastPosition), t.flags())
-}
-
 // unseal goes with touch. What changes a table outside an entry, such as a load or a rewind, leaves it with no seal.
 func (d *digests) unseal(t *Table) {
 	if s := &t.seal; !d.inEntry {
 		*s = seal{}
 	} else if !s.open {
-		s.open, s.broken = true, s.broken || s.spec != nil && s.sum != t.sealSum()
+		s.open, s.broken = true, s.broken || s.spec != nil && s.sum != t.state.SealSum()
 		d.unsealed = append(d.unsealed, t)
 	}
 }
@@ -34,11 +30,11 @@ func (d *digests) unseal(t *Table) {
 func (d *digests) sealTables() {
 	for _, t := range d.unsealed {
 		s := &t.seal
-		if s.spec != t.spec {
+		if s.spec != t.state.Spec {
 			s.broken = s.broken || s.spec != nil && s.specSum != d.hash(s.spec)
-			s.spec, s.specSum = t.spec, d.hash(t.spec)
+			s.spec, s.specSum = t.state.Spec, d.hash(t.state.Spec)
 		}
-		s.sum, s.open = t.sealSum(), false
+		s.sum, s.open = t.state.SealSum(), false
 	}
 	d.unsealed, d.inEntry = slices.Delete(d.unsealed, 0, len(d.unsealed)), false
 }
@@ -51,5 +47,5 @@ func (c *Catalog) HasChangedInMemory(t *Table) bool {
 
 func (c *Catalog) breaksSeal(t *Table) bool {
 	s := &t.seal
-	return s.broken || s.spec != nil && !s.open && (s.sum != t.sealSum() || s.specSum != c.digests.hash(t.spec))
+	return s.broken || s.spec != nil && !s.open && (s.sum != t.state.SealSum() || s.specSum != c.digests.hash(t.state.Spec))
 }

@@ -3,9 +3,9 @@ package catalog
 import "testing"
 
 var flips = map[string]func(*Table){
-	"version": func(table *Table) { table.version ^= 4 },
+	"version": func(table *Table) { table.state.Version ^= 4 },
 	"spec":    func(table *Table) { table.Spec().MergeRule ^= 2 },
-	"flag":    func(table *Table) { table.exported = true },
+	"flag":    func(table *Table) { table.state.Exported = true },
 }
 
 func TestAFlippedBitInAQuietTableShowsBeforeAnyComparison(t *testing.T) {

@@ -91,7 +91,7 @@ func (c *Catalog) sweepOn() (more bool) {
 	s.steps++
 	for work := workPerStep/8 + s.steps; work > 0; {
 		if last := c.tables.Get(s.after); last != nil && s.slabsLeft > 0 {
-			s.slabsLeft, work = last.runs.TouchSlabs(s.slabsLeft, work), work-s.slabsLeft
+			s.slabsLeft, work = last.state.RunList.TouchSlabs(s.slabsLeft, work), work-s.slabsLeft
 			continue
 		}
 		var t *Table
@@ -122,7 +122,7 @@ func (c *Catalog) endSweep() {
 // shedTable returns the work that is left.
 func (c *Catalog) shedTable(t *Table, work int) int {
 	if !t.used {
-		work = t.runs.Flush(work)
+		work = t.state.RunList.Flush(work)
 	}
 	if c.shedding.pressed || !t.used {
 		work = c.save(t, work)
@@ -130,7 +130,7 @@ func (c *Catalog) shedTable(t *Table, work int) int {
 	if work <= 0 {
 		return 0
 	}
-	c.shedding.after, c.shedding.slabsLeft = t.table, t.runs.SlabCount()
+	c.shedding.after, c.shedding.slabsLeft = t.state.TableID, t.state.RunList.SlabCount()
 	if !t.used && c.maySleep(t) {
 		c.sleep(t)
 		return work - workPerTable
@@ -138,7 +138,7 @@ func (c *Catalog) shedTable(t *Table, work int) int {
 	t.used = false
 	c.dropImage(t) // Its view keeps files from being deleted.
 	for s := range t.heldSpans {
-		c.pager.Try(func() { t.runs.Touch(s) })
+		c.pager.Try(func() { t.state.RunList.Touch(s) })
 	}
 	return work - workPerTable - len(t.jobList)
 }
@@ -159,9 +159,9 @@ func (t *Table) heldSpans(yield func(Span) bool) {
 
 // save puts a table's changes in segments, apart from its slabs. It has finished if any of its work is left.
 func (c *Catalog) save(t *Table, work int) int {
-	if !t.runs.TreeSaved() {
+	if !t.state.RunList.TreeSaved() {
 		c.dropImage(t)
-		work = t.runs.Save(uint64(t.table), t.NewestWins(), work)
+		work = t.state.RunList.Save(uint64(t.state.TableID), t.NewestWins(), work)
 	}
 	return c.saveQueues(t, work)
 }

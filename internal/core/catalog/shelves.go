@@ -10,6 +10,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/core/segment"
+	"github.com/quarrystone/tamp/internal/core/table"
 )
 
 const (
@@ -63,8 +64,8 @@ func (s *shelves) set(id TableID, header string, restless bool) {
 
 func (s *shelf) put(place uint64, header string, restless bool) {
 	s.headers[place] = header
-	s.taken = s.taken&^(1<<place) | shelfSet(flagBits(header != ""))<<place
-	s.restless = s.restless&^(1<<place) | shelfSet(flagBits(restless))<<place
+	s.taken = s.taken&^(1<<place) | shelfSet(table.FlagBits(header != ""))<<place
+	s.restless = s.restless&^(1<<place) | shelfSet(table.FlagBits(restless))<<place
 }
 
 func (s *shelf) all() shelfSet { return s.taken }

@@ -5,20 +5,20 @@ import (
 	"sort"
 
 	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/core/table"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 const (
 	sketchBands = 256
 	sketchCells = 32
-	sketchRuns  = 100
 	// A dashboard asks again and again, and most of a larger table would come from the disk.
 	sketchedRuns = 1_000_000
 )
 
 // A JobImage is an Image that also knows which runs its jobs held. It never changes.
 type JobImage struct {
-	image *Image
+	image *table.Image
 	holds []hold
 }
 
@@ -51,7 +51,7 @@ func (im *JobImage) Sketch(firstCell *uint64) *tampv1.Sketch {
 func (im *JobImage) sketch(firstCell *uint64, runs int) *tampv1.Sketch {
 	s := &tampv1.Sketch{CellsPerBand: 1}
 	var chosen []runstore.CellSize
-	s.Partial = im.image.runs.EachCell(runs, func(cell runstore.CellSize) {
+	s.Partial = im.image.RunList().EachCell(runs, func(cell runstore.CellSize) {
 		if firstCell == nil {
 			chosen = keepDeepest(chosen, cell)
 		} else if s.CellCount >= *firstCell && len(chosen) < sketchCells {
@@ -61,7 +61,7 @@ func (im *JobImage) sketch(firstCell *uint64, runs int) *tampv1.Sketch {
 	})
 	shown := map[Position]*tampv1.RunSketch{}
 	for _, cell := range chosen {
-		s.Cells = append(s.Cells, im.image.sketchCell(cell, shown))
+		s.Cells = append(s.Cells, im.image.SketchCell(cell, shown))
 	}
 	for _, h := range im.holds {
 		for _, position := range h.positions {
@@ -99,20 +99,4 @@ func countCell(s *tampv1.Sketch, depth uint64) {
 	last := &s.BandDepths[len(s.BandDepths)-1]
 	*last = max(*last, depth)
 	s.CellCount++
-}
-
-// sketchCell also enters each run that it shows under its position.
-func (im *Image) sketchCell(cell runstore.CellSize, shown map[Position]*tampv1.RunSketch) *tampv1.CellSketch {
-	out := &tampv1.CellSketch{Partition: cell.Partition, Window: cell.Window, Depth: cell.Depth, Bytes: cell.Bytes}
-	for run := range im.RunsIn(cell.Cell) {
-		if len(out.Runs) == sketchRuns {
-			break
-		}
-		sketch := &tampv1.RunSketch{Bytes: run.Bytes, Files: run.Facts().Files, State: tampv1.RunState_RUN_STATE_FREE}
-		if im.TooLarge(run.Bytes, run.PackedBytes()) {
-			sketch.State = tampv1.RunState_RUN_STATE_FULL
-		}
-		out.Runs, shown[run.Position] = append(out.Runs, sketch), sketch
-	}
-	return out
 }

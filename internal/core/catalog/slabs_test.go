@@ -6,12 +6,14 @@ import (
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/table"
+	"github.com/quarrystone/tamp/internal/core/view/listing"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-func listingOf(image *Image, filter *tampv1.ListFilesRequest) (encoded []byte) {
-	Update{Image: image}.Encode(filter, nil, func(runs []byte) bool {
+func listingOf(image *table.Image, filter *tampv1.ListFilesRequest) (encoded []byte) {
+	listing.Encode(table.Update{Image: image}, filter, nil, func(runs []byte) bool {
 		encoded = append(encoded, runs...)
 		return true
 	})
@@ -25,11 +27,11 @@ func TestSlabsChangeNoAnswer(t *testing.T) {
 		both := func(cmd *wire.Command) {
 			lazy.do(cmd)
 			eager.do(cmd)
-			eager.Table("t").runs.FlushAll()
+			eager.Table("t").state.RunList.FlushAll()
 		}
 		for step := range 400 {
 			window := random.Int64N(3)
-			last := lazy.Table("t").lastPosition
+			last := lazy.Table("t").state.LastPosition
 			s := Span{Cell: Cell{Window: window}, First: last - min(last, Position(random.Uint64N(30)))}
 			s.Last = s.First + Position(random.Uint64N(20))
 			margin := []int{0, 1, 1, 5, 40}[random.IntN(5)]
@@ -100,7 +102,7 @@ func TestSlabsOutlastSweepsAndCheckpointsAndMayBeFlushedBetweenThem(t *testing.T
 		r.Checkpoint()
 		if kept += r.slabPool.Len(); i%80 == 39 {
 			for table := range r.AwakeTables {
-				table.runs.Flush(1) // As planning may, with no change to the table.
+				table.state.RunList.Flush(1) // As planning may, with no change to the table.
 			}
 		}
 		r.restart()

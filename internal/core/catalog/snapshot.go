@@ -12,6 +12,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/pager"
 	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -21,7 +22,7 @@ const SnapshotVersion = 3
 // A frozen catalog is written out while the live one moves on.
 type frozen struct {
 	header *wire.CatalogHeader
-	images *btree.Map[TableID, *Image]
+	images *btree.Map[TableID, *table.Image]
 	jobs   []Job
 	leases []*wire.SavedLease
 	pages  []verdictPage
@@ -30,7 +31,7 @@ type frozen struct {
 	pieces []string
 
 	shelves *shelves
-	common  common
+	common  table.ShardContext
 	view    pager.View
 	isRoot  bool // See checkpoint.go.
 }
@@ -50,8 +51,8 @@ func (c *Catalog) Prepare() (done bool) {
 func (c *Catalog) makeImages(n int) {
 	for _, t := range c.stale[:n] {
 		t.stale = false
-		if c.tables.Get(t.table) == t {
-			c.images.Set(t.table, t.Image())
+		if c.tables.Get(t.state.TableID) == t {
+			c.images.Set(t.state.TableID, t.Image())
 		}
 	}
 	clear(c.stale[:n])
@@ -90,7 +91,7 @@ func (c *Catalog) header() *wire.CatalogHeader {
 	return &wire.CatalogHeader{
 		Level: c.cluster.Level, Shard: c.shard, Incarnations: c.incarnations, Settings: c.cluster.Settings, Credentials: c.credentials.List,
 		Builds: c.builds.names, AgeMs: c.ageMs, Merges: c.saveMerges(), Starts: c.starts,
-		TimeMs: c.timeMs, LastRemovalMs: c.lastRemovalMs, LastJob: uint64(c.lastJob), LastCounter: c.lastCounter, Totals: clone(c.totals),
+		TimeMs: c.timeMs, LastRemovalMs: c.lastRemovalMs, LastJob: uint64(c.lastJob), LastCounter: c.lastCounter, Totals: table.CloneMessage(c.totals),
 		Blocks: c.blocks.save(), Epoch: c.epoch, Divergence: c.divergence,
 		ClusterVersion: c.cluster.Version, LastTable: c.lastTable, ForgottenTable: uint64(c.forgottenTable),
 		Tables: uint64(c.tables.Len()) + c.sleepers.tables, Leases: uint64(c.OpenLeases()), VerdictPages: uint64(c.verdicts.pages.Len()),
@@ -103,7 +104,7 @@ func (c *Catalog) header() *wire.CatalogHeader {
 // save overwrites a message, and returns it.
 func (l *lease) save(to *wire.SavedLease) *wire.SavedLease {
 	*to = wire.SavedLease{
-		Counter: l.counter, Kind: l.kind, Table: uint64(l.table.table), Owner: l.owner,
+		Counter: l.counter, Kind: l.kind, Table: uint64(l.table.state.TableID), Owner: l.owner,
 		DurationMs: l.durationMs, DeadlineMs: l.deadlineMs, Progress: l.progress, ProgressMs: l.progressMs,
 		Session: l.claim.Session, Call: l.claim.Call, Refused: l.refused,
 	}
@@ -115,7 +116,7 @@ func (l *lease) save(to *wire.SavedLease) *wire.SavedLease {
 
 func (j *Job) save() *wire.SavedJob {
 	return &wire.SavedJob{
-		Id: uint64(j.ID), Table: uint64(j.Table.table), Partition: j.spans[0].Partition, Window: j.spans[0].Window,
+		Id: uint64(j.ID), Table: uint64(j.Table.state.TableID), Partition: j.spans[0].Partition, Window: j.spans[0].Window,
 		Positions: wire.Convert[uint64](j.Positions()), MayDropTombstones: j.mayDropTombstones,
 		Attempts: j.attempts, Worker: j.worker, Build: j.build, Trouble: j.Trouble,
 		Merge: uint64(j.merge.ID()), Part: j.part, Terms: j.terms,
@@ -176,45 +177,14 @@ func (w *snapshotWriter) message(m interface{ MarshalVT() ([]byte, error) }) {
 	w.count(w.out.Write(b))
 }
 
-// header leaves out the producers.
-func (t *tableState) header() *wire.TableHeader {
-	return &wire.TableHeader{
-		Spec: t.spec, Version: uint64(t.version), LastPosition: uint64(t.lastPosition),
-		Dropped: t.dropped, MergingPaused: t.mergingPaused, DeletingPaused: t.deletingPaused, Exported: t.exported, Revision: t.revision,
-		Deletions: t.deletions, DeletedRows: t.deletedRows,
-		Collected: t.garbage.Collected(), Held: t.garbage.SavedHeld(), Condemned: t.condemned,
-		ChangedElsewhere: t.changedElsewhere, WasHandedOver: t.wasHandedOver, GuardedVersion: uint64(t.guardedVersion),
-		ImportedRuns: t.importedRuns, Importing: t.importing, ImportName: t.importName, Borrowed: t.borrowed, BorrowingKnown: t.borrowingKnown, Released: t.unneeded.Collected(),
-		ImportedUnder: t.importedUnder,
-		Kept:          t.kept.lingering.Len(), KeptRecently: t.kept.recent.Len(),
-		Retention: t.retention, Joining: t.joining, DownsamplingLeft: t.unfolded, Forced: t.forced, RecentAlters: t.recentAlters,
-		Id: uint64(t.table), ForgetMs: t.forgetMs, OptionsRevision: t.optionsRevision, LowestWindow: t.lowestWindow, Marks: saveMarks(t.runs.Marks),
-		WritesSum: t.writesSum, IngestedBytes: t.ingestedBytes, MergedBytes: t.mergedBytes, Emptied: t.emptied.latest, ForgottenWritten: uint64(t.emptied.forgotten),
-		Level1Version: uint64(t.emptied.level1), ImportBegan: uint64(t.importBegan), WindowSeconds: t.unretainedWindowSeconds,
-	}
-}
-
-func (t *tableState) wholeHeader() *wire.TableHeader {
-	header := t.header()
-	t.eachProducer(func(name string, p producer) bool {
-		header.Producers = append(header.Producers, p.save(name))
-		return true
-	})
-	return header
-}
-
 // Images returns every table as it is now, dropped ones too, by rising id. Any goroutine may range over it, and more than once.
-func (c *Catalog) Images() iter.Seq[*Image] { return c.freeze().tables }
+func (c *Catalog) Images() iter.Seq[*table.Image] { return c.freeze().tables }
 
-func (f *frozen) tables(yield func(*Image) bool) {
+func (f *frozen) tables(yield func(*table.Image) bool) {
 	for id := range idsAfter(0, f.images, f.shelves, (*shelf).all) {
 		im, awake := f.images.Get(id)
 		if !awake {
-			h := unpackHeader(f.shelves.header(id))
-			im = &Image{}
-			im.load(h, f.common)
-			im.runs = runstore.OpenFrozen(f.view, im.loadStored(h))
-			im.freezeQueues(f.view)
+			im = table.StoredImage(unpackHeader(f.shelves.header(id)), f.common, f.view)
 		}
 		if !yield(im) {
 			return
@@ -224,17 +194,17 @@ func (f *frozen) tables(yield func(*Image) bool) {
 
 func (f *frozen) writeTables(w *snapshotWriter) {
 	if f.isRoot {
-		f.images.Scan(func(_ TableID, im *Image) bool {
-			w.message(im.storedHeader())
-			w.slabs(&im.runs)
+		f.images.Scan(func(_ TableID, im *table.Image) bool {
+			w.message(im.StoredHeader())
+			w.slabs(im.RunList())
 			return w.err == nil
 		})
 		w.shelves(f.shelves)
 		return
 	}
 	for im := range f.tables {
-		w.message(im.wholeHeader())
-		w.runs(&im.runs)
+		w.message(im.WholeHeader())
+		w.runs(im.RunList())
 		w.string("")
 		if w.queues(im); w.err != nil {
 			return

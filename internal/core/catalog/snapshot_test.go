@@ -31,7 +31,7 @@ func churn(t testing.TB, c *Catalog, n int) {
 	one(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: spec}}})
 	for i := range n {
 		table := c.Table("t")
-		window, first := int64(table.lastPosition), table.lastPosition+1
+		window, first := int64(table.state.LastPosition), table.state.LastPosition+1
 		commit(one(&wire.Command{Op: &wire.Command_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: "t"}}}), window, 1, "a", "b")
 		grant := &wire.Grant{Table: uint64(table.ID()), Window: window, Positions: []uint64{uint64(first), uint64(first + 1)}, Call: uint64(first), Build: []string{"", "v1", "v2"}[i%3]}
 		if lease := one(&wire.Command{Op: &wire.Command_Grant{Grant: grant}}); i < n-1 {

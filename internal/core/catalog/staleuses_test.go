@@ -10,7 +10,7 @@ import (
 func TestTheLateEndOfARestoresUseLeavesALaterOnes(t *testing.T) {
 	t.Parallel()
 	c, uses := newBackedUp(), &tampv1.BackupUses{Copies: []string{"copy"}}
-	c.backups.change().Holds = []*wire.BackupHold{{Id: 1, State: wire.BackupState_BACKUP_STATE_COMPLETE}}
+	c.backups.Change().Holds = []*wire.BackupHold{{Id: 1, State: wire.BackupState_BACKUP_STATE_COMPLETE}}
 	end := &wire.BackupStep{Kind: wire.BackupStep_KIND_UNKEEP, Uses: uses, CopyUses: c.Backups().CopyUses}
 	c.takeBackupStep(&wire.BackupStep{Kind: wire.BackupStep_KIND_KEEP, Id: 1, Uses: uses})
 	if got := c.takeBackupStep(end); got.GetRefusal().GetReason() != LaterRestore || c.Backups().Holds[0].Uses == nil {

@@ -33,7 +33,7 @@ func (c *Catalog) submitJob(req *tampv1.SubmitJobRequest) *wire.Outcome {
 	if t == nil {
 		return noTable(req.GetTable())
 	}
-	if !t.spec.GetPolicy().GetOwnPlanner() && (!t.takesRewrites(c.Level()) || len(req.GetInputs()) > 1) {
+	if !t.state.Spec.GetPolicy().GetOwnPlanner() && (!t.state.TakesRewrites(c.Level()) || len(req.GetInputs()) > 1) {
 		return wire.Refuse(conflict, "Tamp plans the jobs of table %q: set own_planner in its policy first", req.GetTable())
 	}
 	var (
@@ -44,8 +44,8 @@ func (c *Catalog) submitJob(req *tampv1.SubmitJobRequest) *wire.Outcome {
 	for _, input := range req.GetInputs() {
 		// A job's output takes the position of an input, so a position alone does not name a run.
 		at, path := Place{Cell: rules.CellOf(input), Position: Position(input.GetPosition())}.Span(), input.GetFiles()[0].GetPath()
-		c.runs = t.runs.Around(at, 0, c.runs)
-		if len(c.runs) == 0 || !t.holds(&c.runs[0], path) {
+		c.runs = t.state.RunList.Around(at, 0, c.runs)
+		if len(c.runs) == 0 || !t.state.Holds(&c.runs[0], path) {
 			return wire.Refuse(conflict, "the run of %q is not live at position %d: list the table again. If this is a retry, the job may be done", path, at.First)
 		}
 		positions, size = append(positions, at.First), size+len(c.runs[0].Record)
@@ -64,9 +64,9 @@ func (c *Catalog) submitJob(req *tampv1.SubmitJobRequest) *wire.Outcome {
 		return wire.Refuse(conflict, "job %d holds some of these runs: wait for it, or cancel it", holder.ID)
 	case size > rules.MaxJobPackedBytes:
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, "the inputs' metadata is %d bytes, and the limit is %d: give fewer files", size, rules.MaxJobPackedBytes)
-	case t.jobs >= maxTableJobs || (len(c.waiting) >= maxWaitingJobs && t.jobs >= reservedTableJobs):
+	case t.state.JobCount >= maxTableJobs || (len(c.waiting) >= maxWaitingJobs && t.state.JobCount >= reservedTableJobs):
 		return wire.Throttle(submitRetryAfterMs, "table %q has %d jobs and %d wait in its shard, and the limits are %d and %d: add workers",
-			req.GetTable(), t.jobs, len(c.waiting), maxTableJobs, maxWaitingJobs)
+			req.GetTable(), t.state.JobCount, len(c.waiting), maxTableJobs, maxWaitingJobs)
 	}
 	cell := rules.CellOf(req.GetInputs()[0])
 	if !t.NewestWins() && t.mayReorder(cell, positions) {
@@ -88,7 +88,7 @@ func (c *Catalog) submitJob(req *tampv1.SubmitJobRequest) *wire.Outcome {
 func (t *Table) mayReorder(cell Cell, positions []Position) bool {
 	var passed []contents
 	passedBytes := 0
-	for run := range t.runs.InCell(Place{Cell: cell, Position: positions[0]}) {
+	for run := range t.state.RunList.InCell(Place{Cell: cell, Position: positions[0]}) {
 		switch {
 		case run.Position < positions[0]:
 			if passedBytes += run.PackedBytes(); passedBytes > maxPassedBytes {
@@ -104,16 +104,6 @@ func (t *Table) mayReorder(cell Cell, positions []Position) bool {
 		}
 		if positions = positions[1:]; len(positions) == 0 {
 			break
-		}
-	}
-	return false
-}
-
-// holds reports whether one of a run's files has a path.
-func (f folder) holds(run *Run, path string) bool {
-	for file := range run.EachFile() {
-		if string(f.names().AppendPath(make([]byte, 0, 128), file.Origin, file.Name)) == path {
-			return true
 		}
 	}
 	return false

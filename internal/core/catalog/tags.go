@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/core/chainstate"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -17,36 +18,11 @@ import (
 //
 // A hold that is taken again keeps all that it kept before, so a later hold still names every live file that an earlier one does.
 
-type backups struct {
-	*wire.Backups // Replaced, never changed.
-	// The last entry that moved the pass of release.go.
-	passMovedIn uint64
-}
-
 // Backups returns the shard's tags. They never change.
 func (c *Catalog) Backups() *wire.Backups { return c.backups.Backups }
 
 // HasFiles reports whether any table has a live file.
 func (c *Catalog) HasFiles() bool { return c.gauges.files > 0 }
-
-// change returns a copy of the tags, which has taken their place.
-func (b *backups) change() *wire.Backups {
-	b.Backups = clone(b.Backups)
-	return b.Backups
-}
-
-func findHold(holds []*wire.BackupHold, number uint64) (int, bool) {
-	return slices.BinarySearchFunc(holds, number, func(h *wire.BackupHold, n uint64) int { return cmp.Compare(h.Number, n) })
-}
-
-// inForce returns the holds that have their counters. A later one names every live file that an earlier one does.
-func (b *backups) inForce() []*wire.BackupHold {
-	if b.WaitingFrom == 0 {
-		return b.Holds
-	}
-	n, _ := findHold(b.Holds, b.WaitingFrom)
-	return b.Holds[:n]
-}
 
 // addHold follows a change.
 func (c *Catalog) addHold(h *wire.BackupHold) {
@@ -58,9 +34,9 @@ func (c *Catalog) addHold(h *wire.BackupHold) {
 // takeHolds follows a change. It makes the holds from a number on, and all that wait, keep the live files.
 func (c *Catalog) takeHolds(from uint64) {
 	b, open := c.backups.Backups, c.openTokens()
-	first, _ := findHold(b.Holds, min(from, cmp.Or(b.WaitingFrom, from)))
+	first, _ := table.FindHold(b.Holds, min(from, cmp.Or(b.WaitingFrom, from)))
 	for _, h := range b.Holds[first:] {
-		h.LastCounter, h.Open, h.Unspent = c.lastCounter, open.leases, open.unspent
+		h.LastCounter, h.Open, h.Unspent = c.lastCounter, open.Leases, open.Unspent
 	}
 	b.WaitingFrom = 0
 }
@@ -78,7 +54,7 @@ func (c *Catalog) endHolds(ends func(*wire.BackupHold) bool) {
 	})
 	undoing.of(c).forget(b.Holds)
 	if len(b.Holds) < before && c.gauges.kept > 0 {
-		b.ReleaseFrom, b.ReleaseLeft, c.backups.passMovedIn = uint64(c.tableID(1)), 0, c.entries
+		b.ReleaseFrom, b.ReleaseLeft, c.backups.PassMovedIn = uint64(c.tableID(1)), 0, c.entries
 	}
 }
 
@@ -107,7 +83,7 @@ func UnregisteredTag(b *wire.Backups) *wire.BackupHold {
 func (c *Catalog) tagsAtEpoch() {
 	switch {
 	case c.backups.HeadTagged:
-		c.backups.change().HeadTagged = false
+		c.backups.Change().HeadTagged = false
 	case c.HasStore() && c.HasFiles():
 		c.tagEpoch()
 	}
@@ -115,7 +91,7 @@ func (c *Catalog) tagsAtEpoch() {
 
 // tagEpoch takes a tag of the present state, which no link has.
 func (c *Catalog) tagEpoch() {
-	b := c.backups.change()
+	b := c.backups.Change()
 	c.addHold(&wire.BackupHold{Epoch: true, At: &wire.TagLink{Number: b.Last + 1}})
 	c.takeHolds(b.Last)
 	undoing.of(c).begin(b.Last, c.tableID(c.lastTable))
@@ -127,7 +103,7 @@ func (c *Catalog) tagEpoch() {
 // Any other backup that is running fails, since a shard that took its part now could lack what that was asked to include.
 func (c *Catalog) TagHead(head string, parts int) {
 	c.tagsAtSettle(head)
-	b := c.backups.change()
+	b := c.backups.Change()
 	b.HeadTagged = true
 	for _, h := range BackupsIn(b, wire.BackupState_BACKUP_STATE_RUNNING) {
 		if c.shard == BackupShard && !h.Epoch {
@@ -173,7 +149,7 @@ func (c *Catalog) tagsAtCut(cut *wire.Cut) {
 	if first < 0 {
 		return
 	}
-	b := c.backups.change()
+	b := c.backups.Change()
 	c.takeHolds(b.Holds[first].Number)
 	for _, h := range b.Holds[first:] {
 		switch at := h.At; {
@@ -194,7 +170,7 @@ func (c *Catalog) tagsAtSettle(link string) {
 	}
 	settles := func(h *wire.BackupHold) bool { return !h.Settled && h.At.GetLink() != "" && h.At.GetLink() <= link }
 	if slices.ContainsFunc(c.backups.Holds, settles) {
-		for _, h := range c.backups.change().Holds {
+		for _, h := range c.backups.Change().Holds {
 			h.Settled = h.Settled || settles(h)
 		}
 		undoing.of(c).forget(c.backups.Holds)

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -145,7 +146,7 @@ func TestAReprieveHoldsAPastStatesFilesAsAListingWouldAndNoEarlierOnes(t *testin
 		c.Catalog = reloaded(t, c.Catalog)
 		c.Apply(&wire.Entry{Commands: c.Condemnations(10)()})
 	}
-	want := func(past *Image, condemned bool) {
+	want := func(past *table.Image, condemned bool) {
 		t.Helper()
 		paths, _ := liveIn(c.Catalog)
 		if got := CondemnedOf(past, c.TableByID(rules.MaxShards).Image()); (got != "") != condemned {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/core/chainstate"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -57,7 +58,7 @@ func (c *Catalog) Adoptions() uint64 { return c.adoptions }
 
 // changeRecovery replaces the record, which a snapshot may share.
 func (c *Catalog) changeRecovery(change func(*wire.Recovery)) {
-	next := clone(c.Recovery())
+	next := table.CloneMessage(c.Recovery())
 	change(next)
 	recovery.set(c, next)
 }
@@ -109,7 +110,7 @@ func (c *Catalog) takeOver(id uint64, req *wire.Takeover) *wire.Outcome {
 		forkedAt = c.chain.LastNamed()
 	}
 	record := c.cluster.Merge(req.GetRecord(), c.shard)
-	record.Settings = overlay(record.Settings, overlay(req.GetSettings(), &tampv1.Settings{Store: req.GetRecord().GetSettings().GetStore()}))
+	record.Settings = table.OverlayMessage(record.Settings, table.OverlayMessage(req.GetSettings(), &tampv1.Settings{Store: req.GetRecord().GetSettings().GetStore()}))
 	record.Settings.StoreMove = nil
 	c.setCluster(record)
 

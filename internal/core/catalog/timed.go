@@ -1,23 +1,11 @@
 package catalog
 
 import (
-	"cmp"
-
 	"github.com/tidwall/btree"
+
+	"github.com/quarrystone/tamp/internal/core/table"
 )
 
-// A timed puts a table, a block or a page of verdicts in order by a time, such as that of the table's oldest garbage.
-type timed struct {
-	timeMs int64
-	id     uint64
-}
-
-func (a timed) compare(b timed) int {
-	return cmp.Or(cmp.Compare(a.timeMs, b.timeMs), cmp.Compare(a.id, b.id))
-}
-
-func (a timed) less(b timed) bool { return a.compare(b) < 0 }
-
-func newTimedSet() *btree.BTreeG[timed] {
-	return btree.NewBTreeGOptions(timed.less, btree.Options{NoLocks: true})
+func newTimedSet() *btree.BTreeG[table.TimedID] {
+	return btree.NewBTreeGOptions(table.TimedID.Less, btree.Options{NoLocks: true})
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -32,7 +33,7 @@ func init() {
 // endAttempt records why an attempt did not commit. What to do about it is the dispatcher's choice.
 func (c *Catalog) endAttempt(l *lease, why *tampv1.ReleaseRequest) {
 	j := l.job
-	trouble := clone(j.Trouble)
+	trouble := table.CloneMessage(j.Trouble)
 	forgotten := func(counter uint64) bool { return c.verdicts.lookUp(counter) != lateVerdict }
 	trouble.Counters = append(slices.DeleteFunc(trouble.GetCounters(), forgotten), l.counter)
 	switch cause := why.GetCause(); {
@@ -80,7 +81,7 @@ func (c *Catalog) HasQuarantine() bool { return c.gauges.quarantined > 0 }
 // positionOf returns the position of the input that holds a path, or 0.
 func (j *Job) positionOf(path string) Position {
 	for run := range runstore.Each(j.inputs) {
-		if j.Table.holds(run, path) {
+		if j.Table.state.Holds(run, path) {
 			return run.Position
 		}
 	}
@@ -106,7 +107,7 @@ func (c *Catalog) narrow(req *wire.Narrow) *wire.Outcome {
 		pieces = c.isolateFile(j, Position(bad), req.GetPath())
 	}
 	for _, piece := range pieces {
-		trouble := clone(j.Trouble)
+		trouble := table.CloneMessage(j.Trouble)
 		// The attempts so far were at another job, so they stay late whatever becomes of this one.
 		trouble.Counters, trouble.Strikes, trouble.Interruptions = nil, 0, 0
 		trouble.Narrowed, trouble.Quarantined, trouble.Suspected = true, bad != 0, bad != 0 && req.GetSuspected()
@@ -199,7 +200,7 @@ func (c *Catalog) isolateFile(j *Job, position Position, path string) []*Job {
 	t, part := j.Table, (*wire.Part)(nil)
 	for run := range runstore.Each(j.inputs) {
 		for f := range run.EachFile() {
-			if run.Position == position && (part == nil || t.path(f.Origin, f.Name) == path) {
+			if run.Position == position && (part == nil || t.state.Path(f.Origin, f.Name) == path) {
 				part = &wire.Part{Position: uint64(position), MinKey: []byte(f.MinKey), MaxKey: []byte(f.MaxKey)}
 			}
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/intact"
 	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -38,15 +39,15 @@ type notedTable struct {
 // begin follows the taking of an epoch's hold.
 func (u *undoLog) begin(hold uint64, lastTable TableID) {
 	u.epochs, u.tables = append(u.epochs, &wire.EpochUndo{Hold: hold, LastTable: uint64(lastTable)}), map[TableID]*notedTable{}
-	u.sum += mix(hold, uint64(lastTable))
+	u.sum += table.Mix(hold, uint64(lastTable))
 }
 
 func (u *undoLog) last() *wire.EpochUndo { return u.epochs[len(u.epochs)-1] }
 
 // noteTable precedes every change to a table.
 func (u *undoLog) noteTable(t *Table) {
-	if len(u.epochs) > 0 && u.tables[t.table] == nil && uint64(t.table) <= u.last().LastTable {
-		u.addTable(t.wholeHeader())
+	if len(u.epochs) > 0 && u.tables[t.state.TableID] == nil && uint64(t.state.TableID) <= u.last().LastTable {
+		u.addTable(t.state.WholeHeader())
 	}
 }
 
@@ -58,8 +59,8 @@ func (u *undoLog) addTable(h *wire.TableHeader) {
 
 // noteRun follows noteTable, and precedes every change to a place that is not new. The record is "" if no run is there.
 func (u *undoLog) noteRun(t *Table, at Place, record string) {
-	if noted := u.tables[t.table]; noted != nil && at.Position <= noted.lastPosition && !noted.places[at] {
-		u.addRun(&wire.FormerRun{Table: uint64(t.table), PlaceAndRecord: append(runstore.AppendPlace(nil, at), record...)}, at)
+	if noted := u.tables[t.state.TableID]; noted != nil && at.Position <= noted.lastPosition && !noted.places[at] {
+		u.addRun(&wire.FormerRun{Table: uint64(t.state.TableID), PlaceAndRecord: append(runstore.AppendPlace(nil, at), record...)}, at)
 	}
 }
 
@@ -105,7 +106,7 @@ func (u *undoLog) addImport(hash uint64) {
 }
 
 func hashOfFormer(run *wire.FormerRun) uint64 {
-	return mix(run.Table, xxhash.Sum64(run.PlaceAndRecord))
+	return table.Mix(run.Table, xxhash.Sum64(run.PlaceAndRecord))
 }
 
 func parseFormer(run *wire.FormerRun) (at Place, record string) {
@@ -117,7 +118,7 @@ func parseFormer(run *wire.FormerRun) (at Place, record string) {
 func sumOfUndo(epochs []*wire.EpochUndo) (sum uint64) {
 	var d digests
 	for _, e := range epochs {
-		sum += mix(e.Hold, e.LastTable)
+		sum += table.Mix(e.Hold, e.LastTable)
 		for _, h := range e.Tables {
 			sum += d.hash(h)
 		}
@@ -134,7 +135,7 @@ func sumOfUndo(epochs []*wire.EpochUndo) (sum uint64) {
 // forget drops what no unsettled tag needs.
 func (u *undoLog) forget(holds []*wire.BackupHold) {
 	first := slices.IndexFunc(u.epochs, func(e *wire.EpochUndo) bool {
-		i, found := findHold(holds, e.Hold)
+		i, found := table.FindHold(holds, e.Hold)
 		return found && !holds[i].Settled
 	})
 	if first < 0 {
@@ -218,25 +219,25 @@ func (c *Catalog) BackToEpoch(hold uint64) error {
 
 func (c *Catalog) undo(e *wire.EpochUndo) error {
 	for _, t := range slices.Collect(c.TablesAfter(TableID(e.LastTable))) {
-		c.takeOut(c.table(t.table))
+		c.takeOut(c.table(t.state.TableID))
 	}
 	lists := map[TableID]runstore.List{}
 	for _, h := range e.Tables {
 		if t := c.table(TableID(h.Id)); t != nil {
-			lists[t.table] = c.takeOut(t)
+			lists[t.state.TableID] = c.takeOut(t)
 		}
 	}
 	for _, h := range e.Tables {
 		t := c.addSavedTable(h)
 		c.indexTable(t)
-		if runs, had := lists[t.table]; had {
-			t.runs = runs
+		if runs, had := lists[t.state.TableID]; had {
+			t.state.RunList = runs
 			t.dropLaterRuns()
 		}
 	}
 	for _, run := range e.Runs {
 		at, record := parseFormer(run)
-		c.table(TableID(run.Table)).runs.Put(at, record)
+		c.table(TableID(run.Table)).state.RunList.Put(at, record)
 	}
 	for _, h := range e.Tables {
 		if err := c.countRuns(c.table(TableID(h.Id)), h); err != nil {
@@ -251,22 +252,22 @@ func (c *Catalog) undo(e *wire.EpochUndo) error {
 
 // takeOut removes a table from all that readers use, and returns its stored runs.
 func (c *Catalog) takeOut(t *Table) runstore.List {
-	c.setSize(t, size{}, 0)
+	c.setSize(t, table.Size{}, 0)
 	c.removeTable(t)
-	c.tidying.Delete(t.table)
-	if c.byName[t.spec.GetName()] == t.table {
-		delete(c.byName, t.spec.GetName())
+	c.tidying.Delete(t.state.TableID)
+	if c.byName[t.state.Spec.GetName()] == t.state.TableID {
+		delete(c.byName, t.state.Spec.GetName())
 	}
-	t.runs.FlushAll()
-	t.runs.Marks = nil
-	return t.runs
+	t.state.RunList.FlushAll()
+	t.state.RunList.Marks = nil
+	return t.state.RunList
 }
 
 func (t *Table) dropLaterRuns() {
 	var later []Span
-	for run := range t.runs.Stored(firstPlace) {
+	for run := range t.state.RunList.Stored(table.FirstPlace) {
 		switch n := len(later); {
-		case run.Position <= t.lastPosition:
+		case run.Position <= t.state.LastPosition:
 		case n > 0 && later[n-1].Cell == run.Cell:
 			later[n-1].Last = run.Position
 		default:
@@ -274,6 +275,6 @@ func (t *Table) dropLaterRuns() {
 		}
 	}
 	for _, s := range later {
-		t.runs.Splice(s.FirstPlace(), s.LastPlace(), "")
+		t.state.RunList.Splice(s.FirstPlace(), s.LastPlace(), "")
 	}
 }

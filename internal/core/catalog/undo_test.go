@@ -15,12 +15,12 @@ import (
 func describeTables(c *Catalog) string {
 	var text strings.Builder
 	for t := range c.TablesAfter(0) {
-		if t.dropped {
+		if t.state.Dropped {
 			continue
 		}
-		h := t.wholeHeader()
+		h := t.state.WholeHeader()
 		h.Collected, h.Held, h.Condemned, h.Released, h.Kept, h.KeptRecently = 0, nil, nil, 0, 0, 0
-		fmt.Fprintln(&text, h, t.size, t.pairs, c.Table(t.spec.GetName()) == t)
+		fmt.Fprintln(&text, h, t.state.Size, t.state.Pairs, c.Table(t.state.Spec.GetName()) == t)
 		for run := range t.Runs {
 			fmt.Fprintf(&text, "%q\n", run.Record)
 		}

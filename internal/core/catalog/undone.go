@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -14,61 +15,23 @@ import (
 // A shard's report describes this many, and counts the others.
 const maxUndoneNamed = 64
 
-// undoneAmong takes the deletions that a table remembers, and returns those that came after a past state of it.
-func (t *tableState) undoneAmong(present *tampv1.DeletionList) *tampv1.UndoneDeletions {
-	undone, had := &tampv1.UndoneDeletions{Table: t.spec.GetName()}, t.allDeletions()
-	last, later := t.deletions.GetLast(), uint64(0)
-	for _, d := range present.GetDeletions() {
-		if last = max(last, d.Number); d.Number > t.deletions.GetLast() {
-			later++
-		}
-		if d.Number > t.deletions.GetForgotten() && indexOfRequest(had, d.Request) < 0 && !tookNothing(d) {
-			undone.Deletions = append(undone.Deletions, d)
-		}
-	}
-	for _, d := range present.GetOfSuccessors() {
-		if !tookNothing(d) {
-			undone.Deletions = append(undone.Deletions, d)
-		}
-	}
-	undone.Unlisted = last - t.deletions.GetLast() - later + present.GetUnlisted()
-	if abandoned := present.GetAbandoned(); uint64(t.version) < abandoned.GetVersion() {
-		for _, d := range abandoned.Deletions {
-			if d.Number > t.deletions.GetForgotten() && indexOfRequest(had, d.Request) < 0 {
-				undone.Deletions = append(undone.Deletions, d)
-			}
-		}
-		undone.Unlisted += abandoned.Unlisted
-	}
-	return undone
-}
-
 // noteAbandoned follows a rewind, given the state that it left. Later backups stay, so the deletions that they lack must too.
-func (c *Catalog) noteAbandoned(t *Table, left *tableState) {
-	earlier := left.deletions.GetAbandoned()
-	if c.Level() < wire.Level4 || earlier == nil && left.deletions.GetLast() == 0 {
+func (c *Catalog) noteAbandoned(t *Table, left *table.State) {
+	earlier := left.Deletions.GetAbandoned()
+	if c.Level() < wire.Level4 || earlier == nil && left.Deletions.GetLast() == 0 {
 		return
 	}
-	undone, had := t.undoneAmong(&tampv1.DeletionList{Deletions: left.shownDeletions()}), t.allDeletions()
+	undone, had := t.state.UndoneAmong(&tampv1.DeletionList{Deletions: left.ShownDeletions()}), t.state.AllDeletions()
 	abandoned := &tampv1.AbandonedDeletions{Version: earlier.GetVersion()}
 	if len(undone.Deletions) > 0 || undone.Unlisted > 0 {
-		abandoned.Version = uint64(t.version)
+		abandoned.Version = uint64(t.state.Version)
 	}
-	all := slices.DeleteFunc(slices.Concat(earlier.GetDeletions(), undone.Deletions), func(d *tampv1.Deletion) bool { return indexOfRequest(had, d.Request) >= 0 })
+	all := slices.DeleteFunc(slices.Concat(earlier.GetDeletions(), undone.Deletions), func(d *tampv1.Deletion) bool { return table.IndexOfRequest(had, d.Request) >= 0 })
 	excess := max(0, len(all)-maxEndedDeletions)
 	abandoned.Deletions, abandoned.Unlisted = all[excess:], earlier.GetUnlisted()+undone.Unlisted+uint64(excess)
 	if abandoned.Version != 0 {
 		c.changeDeletions(t).Abandoned = abandoned
 	}
-}
-
-// UndoneByCopy returns the deletions whose rows a copy of this past state may have, given those of the table now.
-func (im *Image) UndoneByCopy(present *tampv1.DeletionList) *tampv1.UndoneDeletions {
-	undone := im.undoneAmong(present)
-	for i, d := range im.deletions.GetOpen() {
-		undone.Deletions = slices.Insert(undone.Deletions, i, im.show(d))
-	}
-	return undone
 }
 
 // ListDeletions is Deletions with those of a dropped table's successors in this shard: the later tables of its name, and its copies.
@@ -77,18 +40,18 @@ func (c *Catalog) ListDeletions(t *Table, nowMs int64) *tampv1.DeletionList {
 }
 
 func (c *Catalog) listDeletions(t *Table, nowMs int64, copies func() []*tampv1.TableCopy) *tampv1.DeletionList {
-	list := &tampv1.DeletionList{Deletions: c.Deletions(t, nowMs), Abandoned: t.deletions.GetAbandoned()}
-	if !t.dropped {
+	list := &tampv1.DeletionList{Deletions: c.Deletions(t, nowMs), Abandoned: t.state.Deletions.GetAbandoned()}
+	if !t.state.Dropped {
 		return list
 	}
-	dropped := c.droppedIDs[t.spec.GetName()]
-	later, _ := slices.BinarySearch(dropped, t.table+1)
-	for _, id := range append(slices.Clip(dropped[later:]), c.byName[t.spec.GetName()]) {
+	dropped := c.droppedIDs[t.state.Spec.GetName()]
+	later, _ := slices.BinarySearch(dropped, t.state.TableID+1)
+	for _, id := range append(slices.Clip(dropped[later:]), c.byName[t.state.Spec.GetName()]) {
 		if successor := c.peek(id); successor != nil {
-			list.OfSuccessors = append(list.OfSuccessors, successor.shownDeletions()...)
+			list.OfSuccessors = append(list.OfSuccessors, successor.state.ShownDeletions()...)
 		}
 	}
-	AddCopies(list, t.spec.GetName(), t.table, copies())
+	AddCopies(list, t.state.Spec.GetName(), t.state.TableID, copies())
 	return list
 }
 
@@ -99,11 +62,11 @@ const AllCopies TableID = 0
 func (c *Catalog) AllDeletions() map[TableID]*tampv1.DeletionList {
 	all := map[TableID]*tampv1.DeletionList{AllCopies: {Copies: c.Copies()}}
 	for t := range c.TablesAfter(0) {
-		if t.dropped || t.deletions.GetLast() > 0 || t.deletions.GetAbandoned() != nil {
-			all[t.table] = c.listDeletions(t, 0, all[AllCopies].GetCopies)
+		if t.state.Dropped || t.state.Deletions.GetLast() > 0 || t.state.Deletions.GetAbandoned() != nil {
+			all[t.state.TableID] = c.listDeletions(t, 0, all[AllCopies].GetCopies)
 		}
-		if t.dropped {
-			all[t.table].Copies = []*tampv1.TableCopy{{Id: uint64(t.table)}}
+		if t.state.Dropped {
+			all[t.state.TableID].Copies = []*tampv1.TableCopy{{Id: uint64(t.state.TableID)}}
 		}
 	}
 	return all
@@ -116,7 +79,7 @@ func (c *Catalog) undoneInCopies(present []*tampv1.TableCopy) (all []*tampv1.Und
 	for _, made := range present {
 		fromElsewhere[made.Id] = TableID(made.Id) > c.LastTable() && made.Source != 0 && (rules.ShardOfTableID(TableID(made.Source)) != c.shard || fromElsewhere[made.Source])
 		if fromElsewhere[made.Id] {
-			all = append(all, &tampv1.UndoneDeletions{Table: made.Table, Deletions: slices.DeleteFunc(slices.Clone(made.Deletions), tookNothing), Unlisted: made.Unlisted})
+			all = append(all, &tampv1.UndoneDeletions{Table: made.Table, Deletions: slices.DeleteFunc(slices.Clone(made.Deletions), table.TookNothing), Unlisted: made.Unlisted})
 		}
 	}
 	return all
@@ -127,7 +90,7 @@ func (c *Catalog) UndoneByGoingBack(present map[TableID]*tampv1.DeletionList) (a
 	var found []*tampv1.UndoneDeletions
 	for _, id := range slices.Sorted(maps.Keys(present)) {
 		if old := c.peek(id); old != nil {
-			found = append(found, old.undoneAmong(present[id]))
+			found = append(found, old.state.UndoneAmong(present[id]))
 		}
 	}
 	room := maxUndoneNamed

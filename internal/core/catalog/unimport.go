@@ -6,6 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -36,22 +37,22 @@ func (c *Catalog) judgeUndo(req *tampv1.ImportRequest) *wire.Outcome {
 		return &wire.Outcome{Table: &tampv1.Table{Id: uint64(id), Spec: &tampv1.TableSpec{Name: name}}}
 	}
 	t := c.Table(name)
-	if t == nil || t.table != TableID(req.GetId()) {
+	if t == nil || t.state.TableID != TableID(req.GetId()) {
 		return noTable(name)
 	}
 	var use string
 	switch {
-	case !t.takesImports():
+	case !t.state.TakesImports():
 		use = "it has been written to"
-	case t.size.runs != t.importedRuns || t.garbage.Last() > 0 || t.kept.files > 0 || t.Tidying():
+	case t.state.Size.Runs != t.state.ImportedRuns || t.state.Garbage.Last() > 0 || t.state.Kept.Files > 0 || t.Tidying():
 		use = "some of its files have been merged or removed"
-	case len(t.deletions.GetOpen()) > 0 && (req.GetDryRun() || c.Level() >= wire.Level4):
+	case len(t.state.Deletions.GetOpen()) > 0 && (req.GetDryRun() || c.Level() >= wire.Level4):
 		use = `a deletion is open, and its rows would stay in the objects; if that is meant, first cancel it with "tamp table deletions --cancel"`
 	case t.overtook(req):
 		use = "another import has added to it meanwhile"
 	case t.pins.Len() > 0:
 		use = "a reader has it pinned"
-	case t.deletingPaused:
+	case t.state.DeletingPaused:
 		use = `its deleting is paused, as it is for an export; if nothing needs that, first run "tamp resume --deleting" on it`
 	default:
 		return &wire.Outcome{Table: t.Info()}
@@ -60,14 +61,14 @@ func (c *Catalog) judgeUndo(req *tampv1.ImportRequest) *wire.Outcome {
 }
 
 // undoImport takes a table that judgeUndo has passed.
-func (c *Catalog) undoImport(table *tampv1.Table) *wire.Outcome {
-	if id := table.GetId(); !c.ledger.undone(TableID(id)) {
+func (c *Catalog) undoImport(tbl *tampv1.Table) *wire.Outcome {
+	if id := tbl.GetId(); !c.ledger.undone(TableID(id)) {
 		t := c.table(TableID(id))
 		c.ledger.set(undoMark(TableID(id)), ledgerEntry{table: TableID(id)})
 		c.touch(t)
-		c.discardList(&t.runs) // So that the drop finds no file to make garbage of.
-		c.setSize(t, size{}, 0)
-		c.dropTable(&tampv1.DropTableRequest{Table: t.spec.GetName(), Id: id})
+		c.discardList(&t.state.RunList) // So that the drop finds no file to make garbage of.
+		c.setSize(t, table.Size{}, 0)
+		c.dropTable(&tampv1.DropTableRequest{Table: t.state.Spec.GetName(), Id: id})
 	}
-	return &wire.Outcome{Table: table}
+	return &wire.Outcome{Table: tbl}
 }

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"github.com/quarrystone/tamp/internal/core/garbage"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -19,7 +20,7 @@ func init() {
 		check: unchecked[*tampv1.ReleaseUnneededRequest], tableID: (*tampv1.ReleaseUnneededRequest).GetId, apply: (*Catalog).releaseUnneeded,
 		needs: func(c *Catalog, req *tampv1.ReleaseUnneededRequest) {
 			if t := c.table(TableID(req.GetId())); t != nil {
-				t.unneeded.NeedsOfCollect(min(req.GetThrough(), t.unneeded.Collected()+releaseUnneededFiles))
+				t.state.UnneededLog.NeedsOfCollect(min(req.GetThrough(), t.state.UnneededLog.Collected()+releaseUnneededFiles))
 			}
 		},
 	})
@@ -30,13 +31,13 @@ func (c *Catalog) keepUnneeded(t *Table, record garbage.Record) {
 	var files uint64
 	c.buf = garbage.AppendHead(c.buf[:0], record)
 	for from, path := range record.Files {
-		if from == imported {
+		if from == table.ImportedOrigin {
 			c.buf, files = garbage.AppendFile(c.buf, from, path), files+1
 		}
 	}
 	if files > 0 {
-		t.unneeded.Append(c.buf, files, record.Bytes)
-		c.withUnneeded.Insert(t.table)
+		t.state.UnneededLog.Append(c.buf, files, record.Bytes)
+		c.withUnneeded.Insert(t.state.TableID)
 	}
 }
 
@@ -46,34 +47,34 @@ func (c *Catalog) releaseUnneeded(req *tampv1.ReleaseUnneededRequest) *wire.Outc
 	if t == nil {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table with id %d", req.GetId())
 	}
-	if req.GetThrough() > t.unneeded.Last() {
-		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "no list of table %d's unneeded objects reaches %d: list them again", t.table, req.GetThrough())
+	if req.GetThrough() > t.state.UnneededLog.Last() {
+		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "no list of table %d's unneeded objects reaches %d: list them again", t.state.TableID, req.GetThrough())
 	}
 	c.touch(t)
-	through, files := t.unneeded.Collected(), uint64(0)
+	through, files := t.state.UnneededLog.Collected(), uint64(0)
 	if through < req.GetThrough() {
-		t.unneeded.Packed(func(number uint64, body string) bool {
+		t.state.UnneededLog.Packed(func(number uint64, body string) bool {
 			through, files = number, files+garbage.Parse(body).CountFiles()
 			return through < req.GetThrough() && files < releaseUnneededFiles
 		})
 	}
-	t.unneeded.Collect(&wire.Collected{Through: through}, func(record garbage.Record) {
+	t.state.UnneededLog.Collect(&wire.Collected{Through: through}, func(record garbage.Record) {
 		var names []byte
 		for _, path := range record.Files {
-			names = garbage.AppendFile(names, released, path)
+			names = garbage.AppendFile(names, table.ReleasedOrigin, path)
 		}
 		c.addGarbage(t, names, record.CountFiles(), 0, record.By) // Their sizes are not kept.
 	})
-	if files > 0 && len(t.deletions.GetEnded()) > 0 && c.Level() >= wire.Level4 {
+	if files > 0 && len(t.state.Deletions.GetEnded()) > 0 && c.Level() >= wire.Level4 {
 		// They waited for these objects, and now wait for that garbage.
 		ended := c.changeDeletions(t).Ended
 		for i := range ended {
 			ended[i] = copyOfDeletion(ended[i])
-			ended[i].LastGarbage = t.garbage.Last()
+			ended[i].LastGarbage = t.state.Garbage.Last()
 		}
 	}
-	if t.unneeded.Totals().Files == 0 {
-		c.withUnneeded.Delete(t.table)
+	if t.state.UnneededLog.Totals().Files == 0 {
+		c.withUnneeded.Delete(t.state.TableID)
 	}
 	return &wire.Outcome{Table: t.Info(), Unfinished: through < req.GetThrough()}
 }
@@ -81,24 +82,4 @@ func (c *Catalog) releaseUnneeded(req *tampv1.ReleaseUnneededRequest) *wire.Outc
 // WithUnneeded yields the tables with higher ids that have unneeded objects, dropped ones too, by rising id.
 func (c *Catalog) WithUnneeded(after TableID) func(yield func(*Table) bool) {
 	return c.tablesOf(&c.withUnneeded, after)
-}
-
-// Unneeded yields the table's unneeded objects, oldest first, in parts of about so many bytes.
-func (im *Image) Unneeded(partBytes int) func(yield func(*tampv1.Unneeded) bool) {
-	return func(yield func(*tampv1.Unneeded) bool) {
-		var paths []string
-		size := 0
-		for number, body := range im.unneeded.Packed {
-			for _, path := range garbage.Parse(body).Files {
-				paths = append(paths, path)
-			}
-			size += len(body)
-			if size >= partBytes || number == im.unneeded.Last() {
-				if !yield(&tampv1.Unneeded{Table: im.spec.GetName(), Id: uint64(im.table), Dropped: im.dropped, Paths: paths, Through: number}) {
-					return
-				}
-				paths, size = nil, 0
-			}
-		}
-	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -55,7 +56,7 @@ func (u *unsettledIngests) digest(d *digests) uint64 {
 	if u.count == 0 {
 		return 0
 	}
-	return mix(d.hash(u.withoutIngests()), u.ingests.digest())
+	return table.Mix(d.hash(u.withoutIngests()), u.ingests.digest())
 }
 
 func (*unsettledIngests) check(*Catalog) error { return nil }
@@ -82,7 +83,7 @@ func (c *Catalog) rememberIngest(t *Table, req *wire.Result, from Origin, origin
 	if !c.HasStore() || req.Runs == "" && req.Producer == "" && req.Rare.GetReplace() == nil {
 		return
 	}
-	id, firstEpoch, firstCount := mix(uint64(from.Incarnation), from.Counter), epoch.GetFirstCounter(), u.count+1
+	id, firstEpoch, firstCount := table.Mix(uint64(from.Incarnation), from.Counter), epoch.GetFirstCounter(), u.count+1
 	if original != nil {
 		id, firstEpoch, firstCount = original.Id, original.FirstEpoch, original.FirstCount
 	}
@@ -98,13 +99,13 @@ func (c *Catalog) rememberIngest(t *Table, req *wire.Result, from Origin, origin
 		}
 		u.epochs = append(u.epochs, &wire.IngestsOfEpoch{FirstCounter: epoch.GetFirstCounter()})
 	}
-	u.count, u.hash = u.count+1, mix(u.hash, id, from.Counter, req.Fingerprint)
+	u.count, u.hash = u.count+1, table.Mix(u.hash, id, from.Counter, req.Fingerprint)
 	if u.ingests.bytes < maxUnsettledBytes {
 		runs := unsafe.Slice(unsafe.StringData(req.Runs), len(req.Runs))
 		u.ingests.add(&wire.Ingest{
-			Id: id, Table: uint64(t.table), Incarnation: from.Incarnation, Counter: from.Counter, Runs: runs, Producer: req.Producer, InputsHash: c.keptHashOf(req),
-			Sequence: req.Sequence, Replaced: req.Rare.GetReplace().GetCells(), WritesBefore: t.writesSum, Count: u.count, Hash: u.hash,
-			FirstEpoch: firstEpoch, FirstCount: firstCount, ImportedRuns: c.importsBeforeIngest(t), AfterDeletion: t.deletions.GetLastRequest(),
+			Id: id, Table: uint64(t.state.TableID), Incarnation: from.Incarnation, Counter: from.Counter, Runs: runs, Producer: req.Producer, InputsHash: c.keptHashOf(req),
+			Sequence: req.Sequence, Replaced: req.Rare.GetReplace().GetCells(), WritesBefore: t.state.WritesSum, Count: u.count, Hash: u.hash,
+			FirstEpoch: firstEpoch, FirstCount: firstCount, ImportedRuns: c.importsBeforeIngest(t), AfterDeletion: t.state.Deletions.GetLastRequest(),
 		})
 	}
 }

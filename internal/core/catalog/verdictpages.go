@@ -10,6 +10,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/pager"
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/core/segment"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -133,7 +134,7 @@ func (w *snapshotWriter) verdicts(pages []verdictPage, view pager.View, isRoot b
 		saved.Number, saved.ClosedMs, saved.Words = p.number, p.closedMs, saved.Words[:0]
 		if isRoot {
 			b := binary.LittleEndian.AppendUint64(p.saved.Append(saved.Stored[:0]), p.sum)
-			saved.Stored = binary.AppendUvarint(b, uint64(p.closed)<<1|flagBits(p.verdicts != nil))
+			saved.Stored = binary.AppendUvarint(b, uint64(p.closed)<<1|table.FlagBits(p.verdicts != nil))
 			w.message(saved)
 			continue
 		}
@@ -162,7 +163,7 @@ func (c *Catalog) loadVerdicts(r *snapshotReader) error {
 	}
 	p := m.page(saved.GetNumber())
 	if p.closedMs = saved.GetClosedMs(); p.closed == verdictsPerPage {
-		m.full = append(m.full, timed{p.closedMs, p.number})
+		m.full = append(m.full, table.TimedID{TimeMs: p.closedMs, ID: p.number})
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/flatmap"
 	"github.com/quarrystone/tamp/internal/core/pager"
 	"github.com/quarrystone/tamp/internal/core/segment"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -59,7 +60,7 @@ func wholeFingerprint(req *wire.Result) uint64 {
 	if req.Rare != nil {
 		return identityOf(req)
 	}
-	return mix(req.Fingerprint, req.Sequence, xxhash.Sum64String(req.Producer))
+	return table.Mix(req.Fingerprint, req.Sequence, xxhash.Sum64String(req.Producer))
 }
 
 // answerTo returns what a result hears whose token has closed, or nil if that is the token's own outcome.
@@ -118,7 +119,7 @@ const verdictsPerPage = 512
 // pages. A page is forgotten once all its leases have been closed for the time that the settings give.
 type verdictMemory struct {
 	pages flatmap.Map[uint64, *verdictPage] // By their numbers, plus 1.
-	full  []timed                           // When each full page filled, and its number, in that order.
+	full  []table.TimedID                   // When each full page filled, and its number, in that order.
 	sum   uint64                            // See digest.go.
 	epoch uint64                            // Pages of an earlier epoch belong to a snapshot too, and are copied before a change.
 
@@ -159,7 +160,7 @@ func (p *verdictPage) hash(slot uint64, v verdict) uint64 {
 	if v == (verdict{}) {
 		return 0
 	}
-	return mix(p.number, slot, v.state, v.fingerprint)
+	return table.Mix(p.number, slot, v.state, v.fingerprint)
 }
 
 func (m *verdictMemory) set(p *verdictPage, slot uint64, v verdict) {
@@ -176,9 +177,9 @@ func (m *verdictMemory) record(counter uint64, v verdict, timeMs int64) {
 	p.closedMs = timeMs
 	p.closed++
 	if p.closed == verdictsPerPage {
-		m.full = append(m.full, timed{timeMs, number})
+		m.full = append(m.full, table.TimedID{TimeMs: timeMs, ID: number})
 		// Pages that fill at one time go by number, as they do when a snapshot is loaded.
-		for i := len(m.full) - 1; i > 0 && m.full[i].less(m.full[i-1]); i-- {
+		for i := len(m.full) - 1; i > 0 && m.full[i].Less(m.full[i-1]); i-- {
 			m.full[i-1], m.full[i] = m.full[i], m.full[i-1]
 		}
 	}
@@ -212,8 +213,8 @@ func (m *verdictMemory) writable(number uint64) *verdictPage {
 
 // forget drops the pages that were full before a time, but stops at one that an open block may need.
 func (m *verdictMemory) forget(closedBeforeMs int64, blocks *blockSet) {
-	for len(m.full) > 0 && m.full[0].timeMs < closedBeforeMs {
-		number := m.full[0].id
+	for len(m.full) > 0 && m.full[0].TimeMs < closedBeforeMs {
+		number := m.full[0].ID
 		if firstKept, _ := verdictSlot(blocks.oldestBlock()); number >= firstKept {
 			return
 		}

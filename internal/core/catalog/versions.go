@@ -23,8 +23,8 @@ func (c *Catalog) versionFloor() (floor Version) {
 func (c *Catalog) raiseRewoundVersions() {
 	if floor := c.versionFloor(); floor > 0 && c.Recovery().GetRewound() != nil {
 		c.changeEachTable(func(t *Table) {
-			if t.version > 0 {
-				t.version = max(t.version, floor)
+			if t.state.Version > 0 {
+				t.state.Version = max(t.state.Version, floor)
 			}
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/core/predicate"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -16,7 +17,7 @@ func TestInAWidenedTableADigestMakesADuplicateOnlyOfAConvertedFile(t *testing.T)
 		`{"evolved":true,"widened":1,"noted":true}`: usedKind,
 	} {
 		c := &backedUp{Catalog: New(0, 1, nil)}
-		spec := &tampv1.TableSpec{Name: "t", Format: parquetFormat, MergeRule: tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, Schema: schema}
+		spec := &tampv1.TableSpec{Name: "t", Format: table.ParquetFormat, MergeRule: tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, Schema: schema}
 		c.do(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: spec}}})
 		step := func(checksum uint32, converted bool) *tampv1.CommitRequest {
 			request := c.step(1, "a", withDigests(1))

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -15,8 +16,6 @@ const (
 	filesPerWork, jobsPerWork, leasesPerWork, runsPerWork = 25, 10, 200, 100
 	// So many files can be read past where they lie, and so many bytes copied and hashed.
 	editedFilesPerWork, bytesPerWork = 100, 8 << 10
-	// Finding the next partition costs as much as reading this many runs.
-	runsPerSeek = 25
 	// A guard is tried this far to see whether it is small.
 	probedRuns = 8 * runsPerWork
 )
@@ -95,7 +94,7 @@ func (c *Catalog) workOfResult(packed string) int {
 		}
 		return workToEdit(l.table.Around(c.spanChangedBy(l.job), 0, nil))
 	} else if l != nil {
-		id = l.table.table
+		id = l.table.state.TableID
 	}
 	var result wire.Result
 	result.Unpack(packed)
@@ -108,7 +107,7 @@ func (c *Catalog) workOfResult(packed string) int {
 	}
 	work := len(t.jobList) / jobsPerWork
 	if r := result.Rare.GetReplace(); r != nil {
-		if scan := t.scanCells(r.GetCells(), probedRuns, probedRuns/runsPerSeek); scan.whole {
+		if scan := t.scanCells(r.GetCells(), probedRuns, probedRuns/table.RunsPerSeek); scan.whole {
 			return work + scan.work()
 		}
 		return work + t.mostWorkToScan(r.GetCells())
@@ -117,7 +116,7 @@ func (c *Catalog) workOfResult(packed string) int {
 }
 
 func (t *Table) mostWorkToScan(cells *tampv1.Cells) int {
-	scan := cellScan{runs: int(min(t.size.runs, maxReplacedRuns))}
+	scan := cellScan{runs: int(min(t.state.Size.Runs, maxReplacedRuns))}
 	if cells.Partition == nil {
 		scan.seeks = min(2*scan.runs, maxReplacementSeeks)
 	}

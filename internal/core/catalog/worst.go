@@ -3,6 +3,7 @@ package catalog
 import (
 	"github.com/tidwall/btree"
 
+	"github.com/quarrystone/tamp/internal/core/table"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -14,17 +15,17 @@ const (
 )
 
 // rankOf returns a table's key in the ranking, which has the largest backlog first. It is zero for a table with none.
-func rankOf(t *Table) timed {
-	if t.pairs == 0 {
-		return timed{}
+func rankOf(t *Table) table.TimedID {
+	if t.state.Pairs == 0 {
+		return table.TimedID{}
 	}
-	return timed{-int64(t.Backlog()), uint64(t.table)}
+	return table.TimedID{TimeMs: -int64(t.Backlog()), ID: uint64(t.state.TableID)}
 }
 
 func (c *Catalog) rank(t *Table) {
 	if next := rankOf(t); next != t.ranked {
 		c.ranking.Delete(t.ranked)
-		if t.ranked = next; next != (timed{}) {
+		if t.ranked = next; next != (table.TimedID{}) {
 			c.ranking.Set(next)
 		}
 	}
@@ -33,8 +34,8 @@ func (c *Catalog) rank(t *Table) {
 // Worst returns the tables with the largest backlogs, in bounded time.
 func (c *Catalog) Worst() (worst []*tampv1.Table) {
 	c.visitChanged()
-	c.ranking.Scan(func(key timed) bool {
-		worst = append(worst, c.peek(TableID(key.id)).Status())
+	c.ranking.Scan(func(key table.TimedID) bool {
+		worst = append(worst, c.peek(TableID(key.ID)).Status())
 		return len(worst) < WorstTables
 	})
 	return worst
@@ -86,7 +87,7 @@ func (t *Table) JobCounts() (all, troubled, quarantined int) {
 	if t.troubled != nil {
 		troubled = t.troubled.Len()
 	}
-	return int(t.jobs), troubled, int(t.quarantined)
+	return int(t.state.JobCount), troubled, int(t.state.QuarantinedCount)
 }
 
 // Suspected returns how many of the table's runs are.

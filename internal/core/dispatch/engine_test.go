@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/view/listing"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -148,7 +149,7 @@ func (e *engine) finishAll() (rounds int) {
 }
 
 func (e *engine) list() (runs []*tampv1.Run) {
-	e.table().Image().List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
+	listing.Runs(e.table().Image(), &tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
 		runs = append(runs, run)
 		return true
 	})

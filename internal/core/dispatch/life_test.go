@@ -6,7 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quarrystone/tamp/internal/core/catalog"
+	coretable "github.com/quarrystone/tamp/internal/core/table"
+	"github.com/quarrystone/tamp/internal/core/view/listing"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -52,15 +53,15 @@ func TestTheRunsBesideARemovedOneAreStillMerged(t *testing.T) {
 }
 
 // changesSince counts the runs in the update from a cursor.
-func (r *rig) changesSince(since catalog.Cursor) (u catalog.Update, runs int) {
+func (r *rig) changesSince(since coretable.Cursor) (u coretable.Update, runs int) {
 	u = r.catalog.Follow(r.catalog.Table("t"), since)
-	u.Changes(&tampv1.ListFilesRequest{}, func(*tampv1.Span) bool { return true }, func(*tampv1.Run) bool { runs++; return true })
+	listing.Changes(u, &tampv1.ListFilesRequest{}, func(*tampv1.Span) bool { return true }, func(*tampv1.Run) bool { runs++; return true })
 	return u, runs
 }
 
 func TestAHistoryIsBoundedAndKeptOnlyWhileItIsFollowed(t *testing.T) {
 	r := newRig(t, nil, "t")
-	first, _ := r.changesSince(catalog.Cursor{})
+	first, _ := r.changesSince(coretable.Cursor{})
 	for range 5000 {
 		r.ingest("t", 0, 1)
 	}
@@ -125,7 +126,7 @@ func BenchmarkLife(b *testing.B) {
 func BenchmarkFollow(b *testing.B) {
 	for _, runs := range []int{10_000, 1_000_000} {
 		r := largeTable(b, runs)
-		before, _ := r.changesSince(catalog.Cursor{})
+		before, _ := r.changesSince(coretable.Cursor{})
 		for range 10 {
 			r.merge(r.start())
 		}
@@ -136,7 +137,7 @@ func BenchmarkFollow(b *testing.B) {
 		})
 		b.Run(fmt.Sprint("whole listing/", runs), func(b *testing.B) {
 			for b.Loop() {
-				before.List(&tampv1.ListFilesRequest{}, func(*tampv1.Run) bool { return true })
+				listing.Runs(before.Image, &tampv1.ListFilesRequest{}, func(*tampv1.Run) bool { return true })
 			}
 		})
 	}

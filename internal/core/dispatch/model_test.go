@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/core/view/collect"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -153,7 +154,7 @@ func (m *modelRun) settle() {
 func (m *modelRun) mustGuardEveryOutput() {
 	m.catalog.Apply(&wire.Entry{TimeMs: 1 << 40})
 	guarded := map[string]bool{}
-	for _, garbage := range m.catalog.DueGarbage(1) {
+	for _, garbage := range collect.OpenGarbage(m.catalog.DueGarbage(1)) {
 		for removal := range garbage.Due {
 			for _, f := range removal.Outputs {
 				guarded[f.GetPath()] = true

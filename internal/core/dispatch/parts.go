@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	coretable "github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -111,7 +112,7 @@ func firstRound(t *catalog.Table, c *choice, cuts bool) *wire.MergeRound {
 }
 
 // isOnePack reports whether some parts are just one job of all the islands.
-func isOnePack(parts []*wire.Part, islands []catalog.Island) bool {
+func isOnePack(parts []*wire.Part, islands []coretable.Island) bool {
 	return len(parts) == 1 && parts[0].GetPosition() == 0 &&
 		string(parts[0].GetMinKey()) == islands[0].MinKey && string(parts[0].GetMaxKey()) == islands[len(islands)-1].MaxKey
 }
@@ -165,7 +166,7 @@ func (d *Dispatcher) judgeSome() bool {
 }
 
 // round returns the cuts that are needed or, if there are none, the packs.
-func (p *partPlanner) round(islands []catalog.Island) (parts []*wire.Part) {
+func (p *partPlanner) round(islands []coretable.Island) (parts []*wire.Part) {
 	if p.inPlace {
 		return fitRound(wantedInPlace(islands))
 	}
@@ -195,7 +196,7 @@ func (p *partPlanner) round(islands []catalog.Island) (parts []*wire.Part) {
 }
 
 // tidy returns a round of packs if there are too many files. A small file then joins its neighbour even if that is large.
-func (p *partPlanner) tidy(islands []catalog.Island) []*wire.Part {
+func (p *partPlanner) tidy(islands []coretable.Island) []*wire.Part {
 	var files, bytes uint64
 	for i := range islands {
 		if len(islands[i].Files) == 1 {
@@ -210,7 +211,7 @@ func (p *partPlanner) tidy(islands []catalog.Island) []*wire.Part {
 }
 
 // leavesOut reports whether an island is in no pack.
-func (p *partPlanner) leavesOut(islands []catalog.Island, i int) bool {
+func (p *partPlanner) leavesOut(islands []coretable.Island, i int) bool {
 	if !p.tidies {
 		return p.spares(&islands[i])
 	}
@@ -222,11 +223,11 @@ func (p *partPlanner) leavesOut(islands []catalog.Island, i int) bool {
 
 // frees reports whether rewriting an island would drop tombstones, or sink them. Only a purge rewrites a file just in case.
 // A rewrite goes by the files that it wants instead.
-func (p *partPlanner) frees(island *catalog.Island) bool {
+func (p *partPlanner) frees(island *coretable.Island) bool {
 	if p.rewrites {
-		return slices.ContainsFunc(island.Files, func(f catalog.FileOutline) bool { return f.Wanted })
+		return slices.ContainsFunc(island.Files, func(f coretable.FileOutline) bool { return f.Wanted })
 	}
-	return (p.drops || p.purge) && slices.ContainsFunc(island.Files, func(f catalog.FileOutline) bool {
+	return (p.drops || p.purge) && slices.ContainsFunc(island.Files, func(f coretable.FileOutline) bool {
 		first := f.Position == p.first
 		return (p.drops || !first) && f.Tombstones.NeedPurge(first || !p.purge)
 	})
@@ -234,7 +235,7 @@ func (p *partPlanner) frees(island *catalog.Island) bool {
 
 // spares reports whether the merge leaves an island's files as they are. Unless it has tombstones to free, it spares a
 // large file that is alone and, in a purge, files that overlap. A small file that is alone joins its neighbours.
-func (p *partPlanner) spares(island *catalog.Island) bool {
+func (p *partPlanner) spares(island *coretable.Island) bool {
 	if p.frees(island) {
 		return false
 	}
@@ -253,7 +254,7 @@ func (p *partPlanner) jobsIn(bytes uint64, packedBytes int) float64 {
 // cuts divides an island that is too large for one job. It cuts where files begin in the run that has the most of
 // them there, since the key ranges of files are all that is known of how the keys are spread. The cuts are
 // spacing times as far apart as jobs need.
-func (p *partPlanner) cuts(island *catalog.Island, spacing int) (parts []*wire.Part) {
+func (p *partPlanner) cuts(island *coretable.Island, spacing int) (parts []*wire.Part) {
 	jobs := p.jobsIn(island.Bytes, island.PackedBytes)
 	if jobs <= 2 || len(island.Files) == 1 {
 		return nil
@@ -267,7 +268,7 @@ func (p *partPlanner) cuts(island *catalog.Island, spacing int) (parts []*wire.P
 	}
 	if counts[guide] == 1 {
 		// No key inside the island is known. Rewriting its largest file, into several, gives some.
-		largest := slices.MaxFunc(island.Files, func(a, b catalog.FileOutline) int { return cmp.Compare(a.Bytes, b.Bytes) })
+		largest := slices.MaxFunc(island.Files, func(a, b coretable.FileOutline) int { return cmp.Compare(a.Bytes, b.Bytes) })
 		if largest.Bytes <= catalog.PieceBytes(p.policy, p.partBytes) || largest.MinKey == largest.MaxKey {
 			return nil
 		}
@@ -294,7 +295,7 @@ func (p *partPlanner) cuts(island *catalog.Island, spacing int) (parts []*wire.P
 }
 
 // packs gathers neighbouring islands into jobs. An island that is spared ends a pack, whose outputs would overlap it.
-func (p *partPlanner) packs(islands []catalog.Island) (parts []*wire.Part) {
+func (p *partPlanner) packs(islands []coretable.Island) (parts []*wire.Part) {
 	var (
 		first, packedBytes int
 		bytes              uint64
@@ -302,7 +303,7 @@ func (p *partPlanner) packs(islands []catalog.Island) (parts []*wire.Part) {
 	)
 	endBefore := func(end int) {
 		// A lone small file would come out as it went in.
-		if pack := islands[first:end]; slices.ContainsFunc(pack, func(island catalog.Island) bool { return p.frees(&island) }) {
+		if pack := islands[first:end]; slices.ContainsFunc(pack, func(island coretable.Island) bool { return p.frees(&island) }) {
 			parts = append(parts, catalog.PackOf(pack))
 		} else if len(pack) > 1 || (len(pack) == 1 && len(pack[0].Files) > 1) {
 			others = append(others, catalog.PackOf(pack))

@@ -7,6 +7,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/runstore"
+	coretable "github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -49,15 +50,15 @@ func TestRoundsOfManyMergesAreDecidedAFewAtATime(t *testing.T) {
 func TestOneRoundOfCutsStaysSmallWhateverItsKeys(t *testing.T) {
 	const files, wideRuns = 4000, 39
 	key := func(n int) string { return fmt.Sprintf("%0120d", n) }
-	island := catalog.Island{Bytes: (files + wideRuns) << 30}
+	island := coretable.Island{Bytes: (files + wideRuns) << 30}
 	for run := range uint64(wideRuns) {
-		island.Files = append(island.Files, catalog.FileOutline{Position: catalog.Position(2 + run), MinKey: key(0), MaxKey: key(files)})
+		island.Files = append(island.Files, coretable.FileOutline{Position: catalog.Position(2 + run), MinKey: key(0), MaxKey: key(files)})
 	}
 	for n := range files {
-		island.Files = append(island.Files, catalog.FileOutline{Position: 1, MinKey: key(n), MaxKey: key(n)})
+		island.Files = append(island.Files, coretable.FileOutline{Position: 1, MinKey: key(n), MaxKey: key(n)})
 	}
 	p := partPlanner{policy: &tampv1.Policy{FullRunBytes: 1 << 30, TargetFileBytes: 1 << 30}, mayCut: true}
-	round := &wire.MergeRound{Parts: p.round([]catalog.Island{island})}
+	round := &wire.MergeRound{Parts: p.round([]coretable.Island{island})}
 	if len(round.Parts) != wideRuns || round.SizeVT() > 4<<20 {
 		t.Errorf("the round has %d parts in %d bytes", len(round.Parts), round.SizeVT())
 	}
@@ -95,14 +96,14 @@ func TestAPurgeOfMuchMetadataGoesInBoundedRoundsAndEnds(t *testing.T) {
 func TestARoundHasABoundedNumberOfParts(t *testing.T) {
 	const files = 5 * maxRoundParts
 	key := func(n int) string { return fmt.Sprintf("%08d", n) }
-	chain, lone := catalog.Island{Bytes: files << 30}, []catalog.Island(nil)
+	chain, lone := coretable.Island{Bytes: files << 30}, []coretable.Island(nil)
 	for n := range files {
-		f := catalog.FileOutline{Position: catalog.Position(1 + n%2), Bytes: 1 << 30, MinKey: key(2 * n), MaxKey: key(2*n + 3), Tombstones: runstore.DeclaredTombstones}
+		f := coretable.FileOutline{Position: catalog.Position(1 + n%2), Bytes: 1 << 30, MinKey: key(2 * n), MaxKey: key(2*n + 3), Tombstones: runstore.DeclaredTombstones}
 		chain.Files = append(chain.Files, f)
-		lone = append(lone, catalog.Island{Files: []catalog.FileOutline{f}, MinKey: f.MinKey, MaxKey: f.MinKey, Bytes: f.Bytes})
+		lone = append(lone, coretable.Island{Files: []coretable.FileOutline{f}, MinKey: f.MinKey, MaxKey: f.MinKey, Bytes: f.Bytes})
 	}
 	p := partPlanner{policy: &tampv1.Policy{FullRunBytes: 1 << 30, TargetFileBytes: 1 << 30}, mayCut: true, purge: true, first: 1, drops: true}
-	if cuts, packs := len(p.round([]catalog.Island{chain})), len(p.round(lone)); cuts != maxRoundParts || packs != maxRoundParts {
+	if cuts, packs := len(p.round([]coretable.Island{chain})), len(p.round(lone)); cuts != maxRoundParts || packs != maxRoundParts {
 		t.Errorf("a round has %d cuts, and another %d packs", cuts, packs)
 	}
 }

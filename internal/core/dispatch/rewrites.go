@@ -6,9 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dustin/go-humanize"
+	humanize "github.com/dustin/go-humanize"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	coretable "github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -82,7 +83,7 @@ func (f *format) forgetRewrites(t *table) {
 }
 
 // wantedInPlace returns a part for each file that a rewrite wants.
-func wantedInPlace(islands []catalog.Island) (parts []*wire.Part) {
+func wantedInPlace(islands []coretable.Island) (parts []*wire.Part) {
 	for i := range islands {
 		for _, f := range islands[i].Files {
 			if f.Wanted {

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/view/rewrite"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -29,17 +29,17 @@ func (e *engine) deleteKeys(first, last int) {
 
 // chore goes once round the table, as the leader's does, in the smallest steps.
 func (e *engine) chore() {
-	var survey catalog.Survey
+	var survey rewrite.Survey
 	for more := true; more; {
 		_, more = survey.Step(e.table().Image(), 1)
 	}
 	if progress := survey.Progress(); progress != nil {
 		e.apply(&wire.Command{Op: &wire.Command_DeletionProgress{DeletionProgress: progress}})
 	}
-	var walk catalog.Walk
+	var walk rewrite.Walk
 	for more := true; more; {
 		req := &wire.StartRewrites{Table: uint64(e.table().ID())}
-		req.Starts, _, more = e.table().Image().PlanDeletions(&walk, 1, 1)
+		req.Starts, _, more = rewrite.PlanDeletions(e.table().Image(), &walk, 1, 1)
 		for _, cmd := range e.table().Image().StartsPastQuarantines(req.Starts, e.table().Quarantines()) {
 			e.apply(cmd)
 		}

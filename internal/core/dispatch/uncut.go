@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	coretable "github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -84,7 +85,7 @@ func (d *Dispatcher) beginsUncut(m *catalog.Merge) bool {
 
 // doesWithoutCuts reports whether each of a merge's islands is within the size of an ordinary job. It reads all their files.
 func doesWithoutCuts(m *catalog.Merge) bool {
-	return m.State().GetPartBytes() == 0 && !slices.ContainsFunc(catalog.Islands(m.Runs()), func(island catalog.Island) bool {
+	return m.State().GetPartBytes() == 0 && !slices.ContainsFunc(catalog.Islands(m.Runs()), func(island coretable.Island) bool {
 		return len(island.Files) > 1 && (oversized(m.Table.Spec().GetPolicy(), island.Bytes) || island.PackedBytes > rules.MaxJobPackedBytes)
 	})
 }

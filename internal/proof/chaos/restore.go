@@ -13,6 +13,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/chores/shipper"
+	"github.com/quarrystone/tamp/internal/core/view/listing"
 	"github.com/quarrystone/tamp/internal/dev/local"
 	"github.com/quarrystone/tamp/internal/proof/check"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -166,7 +167,7 @@ func (r *run) backedUpElsewhere(ctx context.Context) (map[string]bool, error) {
 				return nil, err
 			}
 			for table := range saved.TablesAfter(0) {
-				for file := range table.Image().LiveFiles {
+				for file := range listing.Files(table.Image()) {
 					named[file.GetPath()] = true
 				}
 			}

@@ -21,6 +21,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/view/listing"
 	"github.com/quarrystone/tamp/internal/node"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -67,7 +68,7 @@ func expectListing(t *testing.T, n *node.Node, want *tampv1.Listing) {
 	got := &tampv1.Listing{}
 	read(t, n, rules.ShardOf(name, n.Genesis().GetShards()), func(c *catalog.Catalog) {
 		got.Table = c.Table(name).Info()
-		c.Table(name).Image().List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
+		listing.Runs(c.Table(name).Image(), &tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
 			got.Runs = append(got.Runs, run)
 			return true
 		})

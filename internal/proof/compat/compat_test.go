@@ -21,6 +21,8 @@ import (
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/segment"
 	"github.com/quarrystone/tamp/internal/core/shard"
+	"github.com/quarrystone/tamp/internal/core/view/collect"
+	"github.com/quarrystone/tamp/internal/core/view/listing"
 	"github.com/quarrystone/tamp/internal/legacy"
 	"github.com/quarrystone/tamp/internal/node"
 	"github.com/quarrystone/tamp/internal/node/logstore"
@@ -187,7 +189,7 @@ func line(what string, values ...any) string {
 
 func describeRuns(c *catalog.Catalog) (out string) {
 	for table := range c.TablesAfter(0) {
-		table.Image().List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
+		listing.Runs(table.Image(), &tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
 			out += line("run", table.ID(), run)
 			return true
 		})
@@ -232,7 +234,7 @@ func describe(t *testing.T, c *catalog.Catalog) string {
 	// Garbage shows only in a shard whose chain has begun.
 	migrated := &wire.MigrationStep{Tenure: c.Chain().GetTenure(), Last: true}
 	c.Apply(&wire.Entry{Commands: []*wire.Command{{Op: &wire.Command_Migration{Migration: migrated}}}})
-	for _, garbage := range c.HeldGarbage() {
+	for _, garbage := range collect.OpenGarbage(c.HeldGarbage()) {
 		out += line("held", garbage.Table(), removals(garbage.Held))
 	}
 	return out + probe(t, c)
@@ -243,7 +245,7 @@ func describe(t *testing.T, c *catalog.Catalog) string {
 func hashes(c *catalog.Catalog, table *catalog.Table) []any {
 	name := table.Spec().GetName()
 	out := []any{rules.ShardOf(name, shards)}
-	table.Image().List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
+	listing.Runs(table.Image(), &tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
 		run = &tampv1.Run{Partition: run.Partition, Window: run.Window, Files: run.Files}
 		if strings.HasPrefix(run.Files[0].Path, "old/") {
 			out = append(out, c.JudgeImport(&tampv1.ImportRequest{Table: name, Id: uint64(table.ID()), Runs: []*tampv1.Run{run}}).GetPresent())
@@ -304,7 +306,7 @@ func probe(t *testing.T, c *catalog.Catalog) (out string) {
 		apply(later, cmd)
 	}
 	(&script{Catalog: c, t: t}).settle()
-	for _, garbage := range c.DueGarbage(100) {
+	for _, garbage := range collect.OpenGarbage(c.DueGarbage(100)) {
 		out += line("garbage", garbage.Table(), removals(garbage.Due))
 	}
 	return out

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/chores/backup"
+	"github.com/quarrystone/tamp/internal/core/view/listing"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -24,13 +25,13 @@ func TestAListingOfAFirstReleaseBackupGuardsNoReplacement(t *testing.T) {
 				continue
 			}
 			inCluster := map[uint64]bool{}
-			table.Image().List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
+			listing.Runs(table.Image(), &tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
 				inCluster[run.GetWritten()] = true
 				return true
 			})
 			past, err := vault.LoadTable(t.Context(), list[0], table.Spec().GetName())
 			must(t, err)
-			past.List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
+			listing.Runs(past.Image, &tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
 				if runs++; inCluster[run.GetWritten()] {
 					t.Errorf("the backup and the cluster agree on %v", run)
 				}

@@ -7,7 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/view/collect"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -36,7 +36,7 @@ type removal struct {
 	Outputs []*tampv1.File
 }
 
-func removals(all iter.Seq[catalog.Removal]) (list []removal) {
+func removals(all iter.Seq[collect.Removal]) (list []removal) {
 	for r := range all {
 		list = append(list, removal{r.Number, r.Paths, r.Outputs})
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/view/listing"
 	"github.com/quarrystone/tamp/internal/secret"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -217,7 +218,7 @@ func (s *script) imports(round string) {
 }
 
 func (s *script) firstRun(table string) (first *tampv1.Run) {
-	s.Table(table).Image().List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
+	listing.Runs(s.Table(table).Image(), &tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
 		first = run
 		return false
 	})
@@ -263,7 +264,7 @@ func (s *script) jobs(round string, backupNumber uint64) {
 }
 
 func (s *script) pathAt(table string, position uint64) (path string) {
-	s.Table(table).Image().List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
+	listing.Runs(s.Table(table).Image(), &tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
 		if run.Position == position {
 			path = run.Files[0].Path
 		}

@@ -16,6 +16,8 @@ import (
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/predicate"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/table"
+	"github.com/quarrystone/tamp/internal/core/view/listing"
 	"github.com/quarrystone/tamp/internal/proof/ageing"
 	"github.com/quarrystone/tamp/internal/proof/check"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -51,7 +53,7 @@ type ager struct {
 	spec *tampv1.TableSpec
 	// What it follows.
 	list   *tampv1.ListFilesRequest
-	cursor catalog.Cursor
+	cursor table.Cursor
 	runs   []*tampv1.Run
 }
 
@@ -210,20 +212,20 @@ func (a *ager) Scan(_ context.Context, q ageing.Query) (*tampv1.Listing, []agein
 	if q.Series != nil {
 		list.MinKey, list.MaxKey = keysOfSeries(*q.Series)
 	}
-	var since catalog.Cursor
+	var since table.Cursor
 	if proto.Equal(list, a.list) {
 		since = a.cursor
 	}
-	update, err := look(a, func(c *catalog.Catalog, t *catalog.Table) *catalog.Update {
+	update, err := look(a, func(c *catalog.Catalog, t *catalog.Table) *table.Update {
 		if q.Follow {
 			return new(c.FollowFor(t, since, list))
 		}
-		return &catalog.Update{Image: t.ImageFor(list)}
+		return &table.Update{Image: t.ImageFor(list)}
 	})
 	if err != nil {
 		return nil, nil, err
 	}
-	if _, err := update.JudgeListing(list); err != nil {
+	if _, err := listing.Judge(update.Image, list); err != nil {
 		return nil, nil, ageing.RefusedError{Reason: err.Error()}
 	}
 	listing := &tampv1.Listing{Table: update.Info(), Runs: updated(a.runs, *update, list)}

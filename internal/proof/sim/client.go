@@ -10,6 +10,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/placement"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/timing"
+	"github.com/quarrystone/tamp/internal/core/view/listing"
 	"github.com/quarrystone/tamp/internal/proof/check"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -356,7 +357,7 @@ func (c *client) read(request *check.Read, done func(*check.Read)) {
 			answer := &check.Read{Request: request.GetRequest(), Table: image.Info(), Sequence: image.Sequence(request.GetGet().GetProducer())}
 			if list := request.GetList(); list != nil {
 				answer.Scanned = true
-				image.List(list, func(run *tampv1.Run) bool {
+				listing.Runs(image, list, func(run *tampv1.Run) bool {
 					answer.Runs = append(answer.Runs, run)
 					return true
 				})

@@ -7,6 +7,8 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/table"
+	"github.com/quarrystone/tamp/internal/core/view/listing"
 	"github.com/quarrystone/tamp/internal/proof/check"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -54,7 +56,7 @@ func (w *world) peekRuns(spec *tampv1.TableSpec) []*tampv1.Run {
 }
 
 func runsOf(t *catalog.Table) (runs []*tampv1.Run) {
-	t.Image().List(&tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
+	listing.Runs(t.Image(), &tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
 		runs = append(runs, run)
 		return true
 	})
@@ -119,7 +121,7 @@ func startFollower(c *client) {
 	if c.oneIn(2) {
 		list.Partition, list.MinWindow = new(""), new(int64(0))
 	}
-	var cursor catalog.Cursor
+	var cursor table.Cursor
 	var runs []*tampv1.Run
 	var next func()
 	rest := func() { c.after(c.between(0, 200*ms), next) }
@@ -132,7 +134,7 @@ func startFollower(c *client) {
 			rest()
 			return
 		}
-		var update catalog.Update
+		var update table.Update
 		readCatalog(c.process, pick(c.world, hosts...), func(cat *catalog.Catalog) func() *check.Read {
 			t := cat.Table(list.GetTable())
 			if t == nil || cat.RefuseRead() != nil {
@@ -157,17 +159,17 @@ func startFollower(c *client) {
 }
 
 // updated follows the API's description of changes to the letter.
-func updated(old []*tampv1.Run, update catalog.Update, list *tampv1.ListFilesRequest) (runs []*tampv1.Run) {
+func updated(old []*tampv1.Run, update table.Update, list *tampv1.ListFilesRequest) (runs []*tampv1.Run) {
 	add := func(run *tampv1.Run) bool {
 		runs = append(runs, run)
 		return true
 	}
 	if !update.ChangesOnly {
-		update.List(list, add)
+		listing.Runs(update.Image, list, add)
 		return runs
 	}
 	kept := slices.Clone(old)
-	update.Changes(list, func(s *tampv1.Span) bool {
+	listing.Changes(update, list, func(s *tampv1.Span) bool {
 		kept = slices.DeleteFunc(kept, func(run *tampv1.Run) bool {
 			return run.Partition == s.Partition && run.Window == s.Window && s.First <= run.Position && run.Position <= s.Last
 		})

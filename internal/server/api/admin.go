@@ -13,6 +13,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/door"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
@@ -118,7 +119,7 @@ func (s *Service) locateRemoval(ctx context.Context, req *tampv1.AlterTableReque
 	if req.Remove == nil || genesis == nil {
 		return
 	}
-	var image *catalog.Image
+	var image *table.Image
 	err := s.withTable(ctx, rules.ShardOf(req.Table, genesis.Shards), req.Table, func(_ *catalog.Catalog, t *catalog.Table) { image = t.Image() })
 	if err == nil {
 		req.Remove.In, cmd.FoundInputs = image.Locate(req.Remove)

@@ -18,6 +18,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/door"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/server/access"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -150,7 +151,7 @@ func (s *Service) judgeImportIn(ctx context.Context, req *tampv1.ImportRequest, 
 		method: tampv1.Tamp_Import_FullMethodName, request: req,
 		local: func(uint32) error {
 			var outcome *wire.Outcome
-			var uncompared *catalog.Image
+			var uncompared *table.Image
 			cmd, judge := &wire.Command{Op: &wire.Command_Import{Import: req}}, func(c *catalog.Catalog) {
 				if outcome = c.JudgeImport(req); outcome.GetTable().GetImportedRuns() > 0 && len(req.Runs) > 0 && req.Name == "" && req.CheckedRuns == nil {
 					uncompared = c.Table(req.Table).Image()

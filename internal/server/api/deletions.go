@@ -16,6 +16,8 @@ import (
 	"github.com/quarrystone/tamp/internal/core/pager"
 	"github.com/quarrystone/tamp/internal/core/predicate"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/table"
+	"github.com/quarrystone/tamp/internal/core/view/rewrite"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -81,7 +83,7 @@ func (s *Service) forecastDeletion(ctx context.Context, req *tampv1.DeleteRowsRe
 		method: tampv1.Tamp_DeleteRows_FullMethodName, request: req,
 		local: func(shard uint32) (err error) {
 			defer pager.Catch(&err)
-			var image *catalog.Image
+			var image *table.Image
 			if err := s.withTable(ctx, shard, req.Table, func(_ *catalog.Catalog, t *catalog.Table) { image = t.Image() }); err != nil {
 				return err
 			}
@@ -95,7 +97,7 @@ func (s *Service) forecastDeletion(ctx context.Context, req *tampv1.DeleteRowsRe
 			if refusal := image.RefuseDeletion(checked); refusal != nil {
 				return statusOfRefusal(refusal.GetRefusal())
 			}
-			forecast = image.Forecast(checked, func() bool { return ctx.Err() == nil })
+			forecast = rewrite.Forecast(image, checked, func() bool { return ctx.Err() == nil })
 			return ctx.Err()
 		},
 		send: func(d *tampv1.Deletion) error { forecast = d; return nil },

@@ -14,6 +14,8 @@ import (
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/door"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/table"
+	"github.com/quarrystone/tamp/internal/core/view/listing"
 	"github.com/quarrystone/tamp/internal/node/codec"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -41,7 +43,7 @@ func (s *Service) ListFiles(req *tampv1.ListFilesRequest, stream tampv1.Tamp_Lis
 			return stream.Send(part)
 		},
 		local: func(shard uint32) (err error) {
-			var update catalog.Update
+			var update table.Update
 			head := &tampv1.Listing{}
 			if req.Follow || req.Since != "" {
 				var settings *tampv1.Settings
@@ -79,7 +81,7 @@ type changeSignal chan struct{}
 func (s changeSignal) Fire() { close(s) }
 
 // awaitUpdate returns once the table is not at the request's cursor, or the wait is over.
-func (s *Service) awaitUpdate(ctx context.Context, shard uint32, req *tampv1.ListFilesRequest, send func(*tampv1.Listing) error) (update catalog.Update, settings *tampv1.Settings, err error) {
+func (s *Service) awaitUpdate(ctx context.Context, shard uint32, req *tampv1.ListFilesRequest, send func(*tampv1.Listing) error) (update table.Update, settings *tampv1.Settings, err error) {
 	since, err := catalog.ParseCursor(req.Since)
 	if err != nil {
 		return update, settings, badRequest(err)
@@ -127,7 +129,7 @@ func isForCopy(filter *tampv1.ListFilesRequest) bool {
 }
 
 // sendListing completes head, and sends it as the start of the first part.
-func (s *Service) sendListing(head *tampv1.Listing, update catalog.Update, filter *tampv1.ListFilesRequest, stream grpc.ServerStream) error {
+func (s *Service) sendListing(head *tampv1.Listing, update table.Update, filter *tampv1.ListFilesRequest, stream grpc.ServerStream) error {
 	if reason := update.Phase().NoReads(filter.Table); reason != "" && !filter.Unfinished {
 		return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, reason)
 	}
@@ -139,7 +141,7 @@ func (s *Service) sendListing(head *tampv1.Listing, update catalog.Update, filte
 		head.Table = proto.CloneOf(head.Table)
 		head.Table.Spec.FormatOptions = options
 	}
-	doubt, err := update.JudgeListing(filter)
+	doubt, err := listing.Judge(update.Image, filter)
 	if err != nil {
 		return badRequest(err)
 	}
@@ -150,7 +152,7 @@ func (s *Service) sendListing(head *tampv1.Listing, update catalog.Update, filte
 		return err
 	}
 	head.Condition, head.Doubt = update.Pruner.Condition(), doubt
-	if update.Cursor != (catalog.Cursor{}) {
+	if update.Cursor != (table.Cursor{}) {
 		head.Cursor = update.Cursor.String()
 	}
 	if filter.Sequences {
@@ -163,7 +165,7 @@ func (s *Service) sendListing(head *tampv1.Listing, update catalog.Update, filte
 	if w.err == nil {
 		awaitRoom := s.largeRuns.roomFor(stream)
 		update.MayEncode = func(packedBytes int) bool { w.err = awaitRoom(packedBytes); return w.err == nil }
-		update.Encode(filter, w.addSpan, w.addRuns)
+		listing.Encode(update, filter, w.addSpan, w.addRuns)
 	}
 	if w.release != nil {
 		defer w.release()

@@ -11,6 +11,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/table"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -105,7 +106,7 @@ func (s *Service) listAt(shard uint32, genesis *tampv1.Genesis, at time.Time, re
 	if _, err := s.Log(ctx, shard, past.Reprieve()); err != nil {
 		return err
 	}
-	var present *catalog.Image
+	var present *table.Image
 	err = s.readShard(ctx, shard, func(c *catalog.Catalog) {
 		if t := c.TableByID(past.ID()); t != nil {
 			present = t.Image()
@@ -130,7 +131,7 @@ func (s *Service) sendPast(head *tampv1.Listing, past backup.Past, req *tampv1.L
 		return err
 	}
 	head.Store = settings.GetStore()
-	return s.sendListing(head, catalog.Update{Image: past.Image}, req, stream)
+	return s.sendListing(head, table.Update{Image: past.Image}, req, stream)
 }
 
 // refusalOfBackup passes on what is an answer of the cluster's already.

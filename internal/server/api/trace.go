@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/table"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -15,11 +16,11 @@ func (s *Service) TraceFile(ctx context.Context, req *tampv1.TraceFileRequest) (
 	err = read[tampv1.FileTrace]{
 		method: tampv1.Tamp_TraceFile_FullMethodName, request: req,
 		local: func(shard uint32) error {
-			var image *catalog.Image
+			var image *table.Image
 			if err := s.withTable(ctx, shard, req.Table, func(_ *catalog.Catalog, t *catalog.Table) { image = t.Image() }); err != nil {
 				return err
 			}
-			if trace = image.Trace(req.Path); trace == nil {
+			if trace = catalog.Trace(image, req.Path); trace == nil {
 				return status.Errorf(codes.NotFound, "table %q has no live file %q", req.Table, req.Path)
 			}
 			return nil

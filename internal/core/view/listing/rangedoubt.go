@@ -1,4 +1,4 @@
-package catalog
+package listing
 
 import (
 	"maps"
@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/core/table"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -13,7 +15,7 @@ import (
 // A start that this does not clear may be sound or not. See journal/cells-that-lose-rows.md.
 
 // Two windows of a year fit in this.
-const undeclaredLookBack = 2 * 366 * daySeconds
+const undeclaredLookBack = 2 * 366 * table.DaySeconds
 
 // A doubt is a window before a range that may reach into it.
 type doubt struct {
@@ -24,15 +26,15 @@ type doubt struct {
 }
 
 // doubtOf looks far back only if the nearby windows neither clear the start nor are short, and so many.
-func (im *Image) doubtOf(filter *tampv1.ListFilesRequest) *doubt {
-	start, declared := filter.GetMinWindow(), im.windowSeconds()
+func doubtOf(im *table.Image, filter *tampv1.ListFilesRequest) *doubt {
+	start, declared := filter.GetMinWindow(), im.WindowSeconds()
 	// Only a tie holds writers to a length. Any other is the most that a window has, as 31 days is for months.
-	if !im.mayStartInside(filter) || im.cached.windowSeconds != 0 || declared == 1 {
+	if !im.MayStartInside(filter) || im.CachedSpec().WindowSeconds != 0 || declared == 1 {
 		return nil
 	}
-	d := im.doubtWithin(filter, nearbyWindows*max(daySeconds, declared), 0)
-	if d != nil && declared == 0 && (d.before == math.MinInt64 || d.gap > hourSeconds) {
-		d = im.doubtWithin(filter, undeclaredLookBack, start-max(d.before, start-nearbyWindows*daySeconds))
+	d := doubtWithin(im, filter, table.NearbyWindows*max(table.DaySeconds, declared), 0)
+	if d != nil && declared == 0 && (d.before == math.MinInt64 || d.gap > table.HourSeconds) {
+		d = doubtWithin(im, filter, undeclaredLookBack, start-max(d.before, start-table.NearbyWindows*table.DaySeconds))
 	}
 	if d == nil || d.before == math.MinInt64 {
 		return nil
@@ -47,12 +49,12 @@ func (im *Image) doubtOf(filter *tampv1.ListFilesRequest) *doubt {
 
 // doubtWithin returns nil once the windows clear a start. None is known to begin less than clearance before it.
 // The doubt's window is math.MinInt64 if there is none in the look back.
-func (im *Image) doubtWithin(filter *tampv1.ListFilesRequest, lookBack, clearance int64) *doubt {
+func doubtWithin(im *table.Image, filter *tampv1.ListFilesRequest, lookBack, clearance int64) *doubt {
 	start, seen, cleared := filter.GetMinWindow(), map[int64]bool{}, false
-	before, last := Cell{Window: math.MinInt64}, int64(0)
-	im.runsIn(cellsFrom(filter, lookBack), func(run *Run) bool {
+	before, last := runstore.Cell{Window: math.MinInt64}, int64(0)
+	im.RunsIn(table.CellsFrom(filter, lookBack), func(run *runstore.Run) bool {
 		if gap := run.Window - last; len(seen) > 0 && 0 < gap && gap <= undeclaredLookBack {
-			cleared = longestBeside(gap) <= clearance || longestBeside(gap) == gap && (start-last)%gap == 0
+			cleared = table.LongestBeside(gap) <= clearance || table.LongestBeside(gap) == gap && (start-last)%gap == 0
 		}
 		if last, seen[run.Window] = run.Window, true; before.Window < last && last < start {
 			before = run.Cell
@@ -67,7 +69,7 @@ func (im *Image) doubtWithin(filter *tampv1.ListFilesRequest, lookBack, clearanc
 	for i := 1; i < len(d.windows); i++ {
 		d.gap = min(d.gap, d.windows[i]-d.windows[i-1])
 	}
-	if d.before != math.MinInt64 && (start-d.before >= longestBeside(d.gap) || im.IsJoined(before)) {
+	if d.before != math.MinInt64 && (start-d.before >= table.LongestBeside(d.gap) || im.IsJoined(before)) {
 		return nil
 	}
 	return d
@@ -75,17 +77,17 @@ func (im *Image) doubtWithin(filter *tampv1.ListFilesRequest, lookBack, clearanc
 
 // calendarLength returns the length of the doubted window if the table's are weeks or months of UTC, and otherwise 0.
 func (d *doubt) calendarLength() int64 {
-	weeks, months := d.gap == weekSeconds, d.gap <= 31*daySeconds
+	weeks, months := d.gap == WeekSeconds, d.gap <= 31*table.DaySeconds
 	for _, window := range d.windows {
-		if window%daySeconds != 0 {
+		if window%table.DaySeconds != 0 {
 			return 0
 		}
-		weeks = weeks && (window-d.before)%weekSeconds == 0
+		weeks = weeks && (window-d.before)%WeekSeconds == 0
 		months = months && startsMonth(window)
 	}
 	switch {
 	case weeks:
-		return weekSeconds
+		return WeekSeconds
 	case months:
 		return time.Unix(d.before, 0).UTC().AddDate(0, 1, 0).Unix() - d.before
 	}

@@ -1,4 +1,4 @@
-package catalog
+package collect
 
 import (
 	"cmp"
@@ -21,7 +21,7 @@ import (
 
 // A descent is a run, as the search for heirs sees it.
 type descent struct {
-	position Position
+	position runstore.Position
 	// The latest token among its files.
 	latest uint64
 	record string
@@ -37,12 +37,12 @@ type lineage struct{ runs, inParts []*descent }
 const maxRecordsSearched = 1 << 16
 
 // waitsAfter reports whether a file of a token is in a record of garbage after this one, and so is still in the store.
-func (g *Garbage) waitsAfter(number uint64, token Origin) bool {
+func (g *Garbage) waitsAfter(number uint64, token runstore.Origin) bool {
 	if g.lastWaiting == nil {
-		g.lastWaiting, g.searched = map[Origin]uint64{}, g.image.garbage.Collected()
+		g.lastWaiting, g.searched = map[runstore.Origin]uint64{}, g.Image.Garbage().Collected()
 	}
 	if end := number + maxRecordsSearched; g.lastWaiting[token] <= number && g.searched < end {
-		for later, body := range g.image.garbage.PackedAfter(max(g.searched, number)) {
+		for later, body := range g.Image.Garbage().PackedAfter(max(g.searched, number)) {
 			for from := range garbage.Parse(body).Files {
 				g.lastWaiting[from] = later
 			}
@@ -54,35 +54,17 @@ func (g *Garbage) waitsAfter(number uint64, token Origin) bool {
 	return g.lastWaiting[token] > number
 }
 
-// heirsSince returns the cells in which live files may have the rows of a successor's, and the least token that those can have.
-// It returns nil if only the successor's own files do.
-func (t *tableState) heirsSince(by Successor) (in *tampv1.Cells, counter uint64) {
-	if by.At.Position == 0 || t.runs.Untouched(by) {
-		return by.In, 0
-	}
-	cell := by.At.Cell
-	in = &tampv1.Cells{Partition: &cell.Partition, MinWindow: &cell.Window, MaxWindow: &cell.Window}
-	for oldest := range t.RunsIn(cell) {
-		// Otherwise a writer may have replaced the window, under a token of any age.
-		if oldest.Position <= by.At.Position && !t.IsJoined(cell) {
-			counter = by.From.Counter + 1
-		}
-		break
-	}
-	return in, counter
-}
-
 // allHeirsOf returns every live file that may have the rows of a successor's.
-func (g *Garbage) allHeirsOf(by Successor) []*tampv1.File {
-	in, counter := g.image.heirsSince(by)
+func (g *Garbage) allHeirsOf(by runstore.Successor) []*tampv1.File {
+	in, counter := g.Image.HeirsSince(by)
 	if in == nil {
 		return nil
 	}
 	// Removals share their heirs, so that each is checked once.
-	key := string(runstore.AppendSuccessor(nil, Successor{In: in}))
+	key := string(runstore.AppendSuccessor(nil, runstore.Successor{In: in}))
 	if g.cells[key] == nil {
 		var records strings.Builder
-		g.image.runs.PackedIn(in, func(packed string) bool {
+		g.Image.RunList().PackedIn(in, func(packed string) bool {
 			records.WriteString(packed)
 			return true
 		})
@@ -96,7 +78,7 @@ func (g *Garbage) allHeirsOf(by Successor) []*tampv1.File {
 }
 
 // nearHeirsOf returns those heirs of a job's outputs whose run is no newer than theirs was, or was made in parts.
-func (g *Garbage) nearHeirsOf(by Successor) (heirs []*tampv1.File) {
+func (g *Garbage) nearHeirsOf(by runstore.Successor) (heirs []*tampv1.File) {
 	add := func(run *descent) {
 		if run.latest > by.From.Counter {
 			g.unpack(run)
@@ -119,8 +101,8 @@ func (g *Garbage) nearHeirsOf(by Successor) (heirs []*tampv1.File) {
 }
 
 // taggedHeirsOf is for outputs whose rows have left the table. A backup may still need those, in the outputs or in any later file that it keeps.
-func (g *Garbage) taggedHeirsOf(by Successor) []*tampv1.File {
-	if by.From.Counter == 0 || by.At.Position == 0 && by.In == nil || g.image.kept.files == 0 {
+func (g *Garbage) taggedHeirsOf(by runstore.Successor) []*tampv1.File {
+	if by.From.Counter == 0 || by.At.Position == 0 && by.In == nil || g.Image.Kept().Files == 0 {
 		return nil
 	}
 	if g.tagged == nil || by.From.Counter < g.taggedFrom {
@@ -128,9 +110,9 @@ func (g *Garbage) taggedHeirsOf(by Successor) []*tampv1.File {
 		const slack = 1 << 24
 		g.taggedFrom = max(by.From.Counter, slack+1) - slack
 		var records strings.Builder
-		for k := range g.image.kept.all {
-			for from := range k.files {
-				if _, packed := k.parse(); from.Counter >= g.taggedFrom {
+		for k := range g.Image.Kept().All {
+			for from := range k.Files {
+				if _, packed := k.Parse(); from.Counter >= g.taggedFrom {
 					records.WriteString(packed)
 					break
 				}
@@ -147,12 +129,12 @@ func (d *descent) since(counter uint64) int {
 	return sort.Search(len(d.counters), func(i int) bool { return d.counters[i] < counter })
 }
 
-func (g *Garbage) lineageOf(cell Cell) *lineage {
+func (g *Garbage) lineageOf(cell runstore.Cell) *lineage {
 	if g.lineages[cell] != nil {
 		return g.lineages[cell]
 	}
 	l := &lineage{}
-	g.image.runs.PackedIn(&tampv1.Cells{Partition: &cell.Partition, MinWindow: &cell.Window, MaxWindow: &cell.Window}, func(packed string) bool {
+	g.Image.RunList().PackedIn(&tampv1.Cells{Partition: &cell.Partition, MinWindow: &cell.Window, MaxWindow: &cell.Window}, func(packed string) bool {
 		for run := range runstore.Each(packed) {
 			d := &descent{position: run.Position, record: run.Record}
 			for f := range run.EachFile() {
@@ -165,7 +147,7 @@ func (g *Garbage) lineageOf(cell Cell) *lineage {
 		return true
 	})
 	if g.lineages == nil {
-		g.lineages = map[Cell]*lineage{}
+		g.lineages = map[runstore.Cell]*lineage{}
 	}
 	g.lineages[cell] = l
 	return l
@@ -175,13 +157,13 @@ func (g *Garbage) unpack(run *descent) {
 	if run.files != nil {
 		return
 	}
-	var files []File
+	var files []runstore.File
 	for packed := range runstore.Each(run.record) {
 		for f := range packed.EachFile() {
 			files = append(files, *f)
 		}
 	}
-	slices.SortStableFunc(files, func(a, b File) int { return cmp.Compare(b.Origin.Counter, a.Origin.Counter) })
+	slices.SortStableFunc(files, func(a, b runstore.File) int { return cmp.Compare(b.Origin.Counter, a.Origin.Counter) })
 	for i := range files {
 		run.files, run.counters = append(run.files, g.describe(&files[i])), append(run.counters, files[i].Origin.Counter)
 	}

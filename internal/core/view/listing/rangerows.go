@@ -1,4 +1,4 @@
-package catalog
+package listing
 
 import (
 	"cmp"
@@ -9,6 +9,8 @@ import (
 	"sync"
 
 	"github.com/quarrystone/tamp/internal/core/predicate"
+	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/core/table"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -32,17 +34,17 @@ type sides struct{ outside, varies, earlier, later bool }
 // A column that only repeats the window's start says nothing of the rows.
 func (s sides) mayGiveWindow() bool { return s.varies && !s.outside }
 
-func (im *Image) sidesOf(partition *string, window, time int64) (columns map[string]sides, unknown bool) {
-	if im.spec.GetFormat() != parquetFormat {
+func sidesOf(im *table.Image, partition *string, window, time int64) (columns map[string]sides, unknown bool) {
+	if im.Spec().GetFormat() != table.ParquetFormat {
 		return nil, true
 	}
 	columns = map[string]sides{}
-	im.runsIn(&tampv1.Cells{Partition: partition, MinWindow: &window, MaxWindow: &window}, func(run *Run) bool {
+	im.RunsIn(&tampv1.Cells{Partition: partition, MinWindow: &window, MaxWindow: &window}, func(run *runstore.Run) bool {
 		for f := range run.EachFile() {
 			timed := false
 			for b := range predicate.EachBounds(f.Bounds) {
 				// A date does not say when in its day a row is.
-				if b.HasValues && (b.Type.Kind == predicate.Timestamp || b.Type.Kind == predicate.Date && time%daySeconds == 0) {
+				if b.HasValues && (b.Type.Kind == predicate.Timestamp || b.Type.Kind == predicate.Date && time%table.DaySeconds == 0) {
 					had := columns[b.Column]
 					timed, columns[b.Column] = true, sides{
 						had.outside || isBefore(b.Type, b.Least, window), had.varies || !isBefore(b.Type, b.Most, window+1),
@@ -57,8 +59,8 @@ func (im *Image) sidesOf(partition *string, window, time int64) (columns map[str
 	return columns, unknown
 }
 
-func (im *Image) rowTimesOf(partition *string, window, start int64) rowTimes {
-	return countSides(im.sidesOf(partition, window, start))
+func rowTimesOf(im *table.Image, partition *string, window, start int64) rowTimes {
+	return countSides(sidesOf(im, partition, window, start))
 }
 
 func countSides(columns map[string]sides, unknown bool) rowTimes {
@@ -77,19 +79,19 @@ func countSides(columns map[string]sides, unknown bool) rowTimes {
 }
 
 // judgeRowsOfEach finds a window with rows on both sides of a start that others fit, as if tenants have the days of their own zones.
-func (im *Image) judgeRowsOfEach(filter *tampv1.ListFilesRequest) error {
-	if im.spec.GetFormat() != parquetFormat {
+func judgeRowsOfEach(im *table.Image, filter *tampv1.ListFilesRequest) error {
+	if im.Spec().GetFormat() != table.ParquetFormat {
 		return nil
 	}
 	start := filter.GetMinWindow()
-	from := start - cmp.Or(im.windowSeconds(), undeclaredLookBack/2) + 1
-	overrunning := sync.OnceValue(func() map[string]bool { return im.overrunningColumns(filter) })
-	for _, last := range im.runs.LastCellsIn(&tampv1.Cells{Partition: filter.Partition, MinWindow: &from, MaxWindow: &start}) {
+	from := start - cmp.Or(im.WindowSeconds(), undeclaredLookBack/2) + 1
+	overrunning := sync.OnceValue(func() map[string]bool { return overrunningColumns(im, filter) })
+	for _, last := range im.RunList().LastCellsIn(&tampv1.Cells{Partition: filter.Partition, MinWindow: &from, MaxWindow: &start}) {
 		if last.Window == start || im.IsJoined(last) {
 			continue
 		}
-		columns, _ := im.sidesOf(&last.Partition, last.Window, start)
-		if countSides(columns, false).spanning == 0 || im.calendarEndsEarly(filter, last.Window) {
+		columns, _ := sidesOf(im, &last.Partition, last.Window, start)
+		if countSides(columns, false).spanning == 0 || calendarEndsEarly(im, filter, last.Window) {
 			continue
 		}
 		maps.DeleteFunc(columns, func(name string, _ sides) bool { return overrunning()[name] })
@@ -102,12 +104,12 @@ func (im *Image) judgeRowsOfEach(filter *tampv1.ListFilesRequest) error {
 
 // overrunningColumns returns those that windows cannot go by, since a nearby window has times that its partition's next one would have taken.
 // The time at which a row was loaded is one.
-func (im *Image) overrunningColumns(filter *tampv1.ListFilesRequest) map[string]bool {
+func overrunningColumns(im *table.Image, filter *tampv1.ListFilesRequest) map[string]bool {
 	const mostPairs = 4096
-	overrunning, pairs, before := map[string]bool{}, 0, Cell{Window: math.MaxInt64}
-	im.runsIn(im.cellsNearStart(filter), func(run *Run) bool {
+	overrunning, pairs, before := map[string]bool{}, 0, runstore.Cell{Window: math.MaxInt64}
+	im.RunsIn(im.CellsNearStart(filter), func(run *runstore.Run) bool {
 		if run.Partition == before.Partition && run.Window > before.Window {
-			columns, _ := im.sidesOf(&before.Partition, before.Window, run.Window)
+			columns, _ := sidesOf(im, &before.Partition, before.Window, run.Window)
 			for name, c := range columns {
 				overrunning[name] = overrunning[name] || c.later
 			}
@@ -120,18 +122,18 @@ func (im *Image) overrunningColumns(filter *tampv1.ListFilesRequest) map[string]
 }
 
 // judgeLengthOfEach finds a window of the declared length that a start cuts, though other partitions' windows fit it.
-func (im *Image) judgeLengthOfEach(filter *tampv1.ListFilesRequest) error {
-	start, length := filter.GetMinWindow(), im.windowSeconds()
+func judgeLengthOfEach(im *table.Image, filter *tampv1.ListFilesRequest) error {
+	start, length := filter.GetMinWindow(), im.WindowSeconds()
 	if length == 0 {
 		return nil
 	}
 	// Each partition's last window up to the start, and how far it is from the one before.
 	type last struct {
-		Cell
+		runstore.Cell
 		gap int64
 	}
 	var lasts []last
-	im.runsIn(&tampv1.Cells{Partition: filter.Partition, MinWindow: new(start - 2*length), MaxWindow: &start}, func(run *Run) bool {
+	im.RunsIn(&tampv1.Cells{Partition: filter.Partition, MinWindow: new(start - 2*length), MaxWindow: &start}, func(run *runstore.Run) bool {
 		if n := len(lasts) - 1; n < 0 || lasts[n].Partition != run.Partition {
 			lasts = append(lasts, last{Cell: run.Cell})
 		} else if gap := run.Window - lasts[n].Window; gap != 0 {
@@ -141,8 +143,8 @@ func (im *Image) judgeLengthOfEach(filter *tampv1.ListFilesRequest) error {
 	})
 	for _, l := range lasts {
 		reachesIn := l.Window != start && l.Window+length > start && !im.IsJoined(l.Cell)
-		if reachesIn && l.gap == length && longestBeside(start-l.Window) < length && im.keepsToLength(filter, l.Partition) {
-			return startsInside(start, l.Window, length)
+		if reachesIn && l.gap == length && table.LongestBeside(start-l.Window) < length && keepsToLength(im, filter, l.Partition) {
+			return table.StartsInside(start, l.Window, length)
 		}
 	}
 	return nil
@@ -154,17 +156,17 @@ func cutsRows(start, window int64) error {
 }
 
 // keepsToLength reports whether all of a partition's nearby windows are whole declared lengths apart.
-func (im *Image) keepsToLength(filter *tampv1.ListFilesRequest, partition string) bool {
-	cells := im.cellsNearStart(filter)
+func keepsToLength(im *table.Image, filter *tampv1.ListFilesRequest, partition string) bool {
+	cells := im.CellsNearStart(filter)
 	cells.Partition = &partition
-	_, length := im.windowBefore(filter.GetMinWindow(), cells)
-	return length == im.windowSeconds()
+	_, length := windowBefore(im, filter.GetMinWindow(), cells)
+	return length == im.WindowSeconds()
 }
 
 func isBefore(t predicate.Type, value string, second int64) bool {
 	n, limit := predicate.IntegerOf(value), big.NewInt(second)
 	if t.Kind == predicate.Date {
-		n.Mul(n, big.NewInt(daySeconds))
+		n.Mul(n, big.NewInt(table.DaySeconds))
 	}
 	for range t.Scale {
 		limit.Mul(limit, big.NewInt(10))

@@ -1,4 +1,4 @@
-package catalog
+package rewrite
 
 import (
 	"math"
@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -18,29 +19,29 @@ const maxRewriteRuns, maxRewritePackedBytes = 64, 16 << 20
 
 // A Walk is a place in the cells that a table's deletions have left. The zero Walk is at their start.
 type Walk struct {
-	next  Place
+	next  runstore.Place
 	begun bool
 }
 
-// walk visits the live runs that some deletions may have rows in, until visit declines one, or until a cell ends after
+// walkRuns visits the live runs that some deletions may have rows in, until visit declines one, or until a cell ends after
 // so many. It returns how many it read, and whether any may be left.
-func (im *Image) walk(w *Walk, deletions []*wire.SavedDeletion, maxRuns int, visit func(*Run) bool) (read int, more bool) {
+func walkRuns(im *table.Image, w *Walk, deletions []*wire.SavedDeletion, maxRuns int, visit func(*runstore.Run) bool) (read int, more bool) {
 	if len(deletions) == 0 {
 		return 0, false
 	}
-	cells, first, last := hullOf(deletions)
+	cells, first, last := table.HullOf(deletions)
 	if !w.begun || w.next.Compare(first) < 0 {
-		*w = Walk{Place{Cell: first}, true}
+		*w = Walk{runstore.Place{Cell: first}, true}
 	}
-	for more = true; more && read < maxRuns; read += runsPerSeek {
+	for more = true; more && read < maxRuns; read += table.RunsPerSeek {
 		stopped, cell := false, w.next.Cell
-		end := im.runs.Stretch(cells, fenceOf(deletions[len(deletions)-1]), w.next, func(run *Run) bool {
+		end := im.RunList().Stretch(cells, table.FenceOf(deletions[len(deletions)-1]), w.next, func(run *runstore.Run) bool {
 			more = last == nil || run.Compare(*last) <= 0
 			stopped = !more || read >= maxRuns && run.Cell != cell || im.Live(run) && !visit(run)
 			read, cell = read+1, run.Cell
 			return !stopped
 		})
-		w.next = Place{Cell: end.Next.Detached(), Position: end.Next.Position}
+		w.next = runstore.Place{Cell: end.Next.Detached(), Position: end.Next.Position}
 		if more = more && end.More && (last == nil || w.next.Compare(*last) <= 0); stopped {
 			break
 		}
@@ -48,46 +49,23 @@ func (im *Image) walk(w *Walk, deletions []*wire.SavedDeletion, maxRuns int, vis
 	return read, more
 }
 
-// hullOf returns cells, and a range of them, that hold all which some deletions have left. The range may have no end.
-func hullOf(deletions []*wire.SavedDeletion) (cells *tampv1.Cells, first Cell, last *Cell) {
-	cells = &tampv1.Cells{Partition: reachOf(deletions[0]).Partition, MinWindow: new(int64(math.MaxInt64)), MaxWindow: new(int64(math.MinInt64))}
-	var firsts, lasts []Cell
-	for _, d := range deletions {
-		of := reachOf(d)
-		minWindow, maxWindow := runstore.WindowsOf(of)
-		*cells.MinWindow, *cells.MaxWindow = min(*cells.MinWindow, minWindow), max(*cells.MaxWindow, maxWindow)
-		if of.Partition == nil || of.GetPartition() != cells.GetPartition() {
-			cells.Partition = nil
-		}
-		if first, last := endsOf(d.Left); d.Left != nil {
-			firsts, lasts = append(firsts, first), append(lasts, last)
-		} else {
-			firsts = append(firsts, runstore.FirstPlaceIn(of).Cell)
-		}
-	}
-	if len(lasts) == len(deletions) {
-		last = new(slices.MaxFunc(lasts, Cell.Compare))
-	}
-	return cells, slices.MinFunc(firsts, Cell.Compare), last
-}
-
 // A Survey counts the files that may have rows of the deletions that were open when it began. The zero Survey is ready.
 type Survey struct {
 	at        Walk
 	deletions []*wire.SavedDeletion
-	progress  *wire.DeletionProgress
+	Counted   *wire.DeletionProgress
 }
 
 // Step reads about so many runs. It returns how many, and whether any are left.
-func (s *Survey) Step(im *Image, maxRuns int) (read int, more bool) {
-	if s.progress == nil {
-		s.begin(im, im.deletions.GetOpen())
+func (s *Survey) Step(im *table.Image, maxRuns int) (read int, more bool) {
+	if s.Counted == nil {
+		s.begin(im, im.Deletions().GetOpen())
 	}
-	return im.walk(&s.at, s.deletions, maxRuns, func(run *Run) bool {
+	return walkRuns(im, &s.at, s.deletions, maxRuns, func(run *runstore.Run) bool {
 		for f := range run.EachFile() {
 			for i, d := range s.deletions {
-				if isLeft(d, run.Cell) && im.mayHaveRows(d, run.Place, f) {
-					countFile(s.progress.Counts[i], run.Cell, f)
+				if table.IsLeft(d, run.Cell) && im.MayHaveRows(d, run.Place, f) {
+					countFile(s.Counted.Counts[i], run.Cell, f)
 				}
 			}
 		}
@@ -95,14 +73,14 @@ func (s *Survey) Step(im *Image, maxRuns int) (read int, more bool) {
 	})
 }
 
-func (s *Survey) begin(im *Image, deletions []*wire.SavedDeletion) {
-	s.deletions, s.progress = deletions, &wire.DeletionProgress{Table: uint64(im.table), Incarnation: im.incarnation, Version: uint64(im.version)}
+func (s *Survey) begin(im *table.Image, deletions []*wire.SavedDeletion) {
+	s.deletions, s.Counted = deletions, &wire.DeletionProgress{Table: uint64(im.ID()), Incarnation: im.Incarnation(), Version: uint64(im.Version())}
 	for _, d := range deletions {
-		s.progress.Counts = append(s.progress.Counts, &wire.DeletionCount{Request: d.Shown.Request})
+		s.Counted.Counts = append(s.Counted.Counts, &wire.DeletionCount{Request: d.Shown.Request})
 	}
 }
 
-func countFile(count *wire.DeletionCount, cell Cell, f *File) {
+func countFile(count *wire.DeletionCount, cell runstore.Cell, f *runstore.File) {
 	if count.Cells == nil {
 		count.Cells = &wire.CellRange{FirstPartition: cell.Detached().Partition, FirstWindow: cell.Window}
 	}
@@ -115,43 +93,42 @@ func countFile(count *wire.DeletionCount, cell Cell, f *File) {
 // Progress follows the last step. It returns what to log, or nil if the table says so already.
 func (s *Survey) Progress() *wire.DeletionProgress {
 	for i, d := range s.deletions {
-		if count := s.progress.Counts[i]; count.Files == 0 || count.Files != d.Shown.GetFilesLeft() || count.Bytes != d.Shown.BytesLeft || !proto.Equal(count.Cells, d.Left) {
-			return s.progress
+		if count := s.Counted.Counts[i]; count.Files == 0 || count.Files != d.Shown.GetFilesLeft() || count.Bytes != d.Shown.BytesLeft || !proto.Equal(count.Cells, d.Left) {
+			return s.Counted
 		}
 	}
 	return nil
 }
 
 // Forecast describes the deletion that a request would make. It reads the whole table, unless goOn stops it.
-func (im *Image) Forecast(req *wire.DeleteRows, goOn func() bool) *tampv1.Deletion {
+func Forecast(im *table.Image, req *wire.DeleteRows, goOn func() bool) *tampv1.Deletion {
 	const runsPerStep = 1 << 16
-	d, s := im.newDeletion(req), &Survey{}
-	swept := &wire.Deletions{SweptFrom: im.deletions.GetSweptFrom(), SweptDrops: im.deletions.GetSweptDrops()}
-	im.planSweep(d, swept)
-	im = new(*im)
-	im.deletions = swept
+	d, s := im.NewDeletion(req), &Survey{}
+	swept := &wire.Deletions{SweptFrom: im.Deletions().GetSweptFrom(), SweptDrops: im.Deletions().GetSweptDrops()}
+	im.PlanSweep(d, swept)
+	im = im.WithDeletions(swept)
 	s.begin(im, []*wire.SavedDeletion{d})
 	for more := true; more && goOn(); {
 		_, more = s.Step(im, runsPerStep)
 	}
-	count := s.progress.Counts[0]
+	count := s.Counted.Counts[0]
 	return &tampv1.Deletion{Cells: d.Shown.Cells, Description: d.Shown.Description, FilesLeft: &count.Files, RowsLeft: count.Rows, BytesLeft: count.Bytes}
 }
 
 // PlanDeletions returns about so many rewrites that the table's deletions need next, from reading about so many runs.
 // Jobs may hold their runs. It also returns how many it read, and whether any are left.
-func (im *Image) PlanDeletions(w *Walk, maxStarts, maxRuns int) (starts []*wire.RewriteStart, read int, more bool) {
+func PlanDeletions(im *table.Image, w *Walk, maxStarts, maxRuns int) (starts []*wire.RewriteStart, read int, more bool) {
 	p := deletionPlanner{Image: im}
-	read, more = im.walk(w, im.deletions.GetOpen(), maxRuns, func(run *Run) bool {
+	read, more = walkRuns(im, w, im.Deletions().GetOpen(), maxRuns, func(run *runstore.Run) bool {
 		beginsCell := p.deletions == nil || run.Cell != p.cell
 		if beginsCell {
 			p.endCell()
-			p.cell, p.deletions = run.Detached(), im.deletionsIn(run.Cell, math.MaxUint64)
+			p.cell, p.deletions = run.Detached(), im.DeletionsIn(run.Cell, math.MaxUint64)
 		}
 		if len(p.starts) >= maxStarts && (beginsCell || !im.NewestWins()) {
 			return false
 		}
-		if n := len(p.deletions); n > 0 && run.Position <= fenceOf(p.deletions[n-1]) {
+		if n := len(p.deletions); n > 0 && run.Position <= table.FenceOf(p.deletions[n-1]) {
 			p.see(run)
 		}
 		return true
@@ -162,30 +139,30 @@ func (im *Image) PlanDeletions(w *Walk, maxStarts, maxRuns int) (starts []*wire.
 
 // A deletionPlanner takes the runs under each cell's fences, oldest first.
 type deletionPlanner struct {
-	*Image
+	*table.Image
 	starts    []*wire.RewriteStart
-	cell      Cell
+	cell      runstore.Cell
 	deletions []*wire.SavedDeletion
 	// Those of a newest-wins cell, as far as one step could start merges of them.
 	runs []plannedRun
 }
 
 type plannedRun struct {
-	position    Position
+	position    runstore.Position
 	packedBytes int
 	wanted      bool
 }
 
-func (p *deletionPlanner) see(run *Run) {
+func (p *deletionPlanner) see(run *runstore.Run) {
 	seen := plannedRun{position: run.Position, packedBytes: run.PackedBytes()}
 	for f := range run.EachFile() {
-		seen.wanted = seen.wanted || slices.ContainsFunc(p.deletions, func(d *wire.SavedDeletion) bool { return p.mayHaveRows(d, run.Place, f) })
+		seen.wanted = seen.wanted || slices.ContainsFunc(p.deletions, func(d *wire.SavedDeletion) bool { return p.MayHaveRows(d, run.Place, f) })
 	}
 	switch n := len(p.runs); {
 	case !p.NewestWins() && seen.wanted:
 		p.start(wire.RewriteKind_REWRITE_KIND_DELETE, []plannedRun{seen})
 	case !p.NewestWins():
-	case n < maxRewriteRuns*MaxOpenRewrites:
+	case n < maxRewriteRuns*table.MaxOpenRewrites:
 		p.runs = append(p.runs, seen)
 	default:
 		p.runs[n-1].wanted = p.runs[n-1].wanted || seen.wanted
@@ -233,7 +210,7 @@ func (p *deletionPlanner) endCell() {
 
 // parted reports whether a fence lies just before one of some runs.
 func (p *deletionPlanner) parted(runs []plannedRun, i int) bool {
-	return p.Fenced(Span{Cell: p.cell, First: runs[i-1].position, Last: runs[i].position})
+	return p.Fenced(runstore.Span{Cell: p.cell, First: runs[i-1].position, Last: runs[i].position})
 }
 
 // fittingRuns returns how many of some runs, from the first, one merge may hold.

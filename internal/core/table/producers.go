@@ -1,0 +1,107 @@
+package table
+
+import (
+	"github.com/cespare/xxhash/v2"
+	"github.com/tidwall/btree"
+
+	"github.com/quarrystone/tamp/internal/core/intact"
+	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// A Producer is what a table remembers of one writer that numbers its commits. A commit with a number that is
+// already taken adds nothing, so its rows are lost unless it really is a replay. Two mistakes make it something
+// else: two writers that share a name repeat each other's recent numbers, and one that has lost its count starts again
+// at 1. So the first and the recent commits are remembered, and a replay of one must match. Remembering all would take
+// memory without bound, so a repeat that cannot be compared is told just that, and never that its rows are saved.
+type Producer struct {
+	Sequence uint64
+	// Packed summaries: of commit 1, and of the latest commits, newest first. Those that an import or the first
+	// release made have none.
+	First, Recent string
+	// Of the rest and the name, as they were set.
+	sum uint64
+}
+
+func NewProducers() *btree.Map[string, Producer] { return btree.NewMap[string, Producer](0) }
+
+func (t *State) SetProducer(name string, p Producer) {
+	hash := xxhash.Sum64String(name)
+	ofSequence, ofSummaries := Mix(hash, p.Sequence), p.digestOfSummaries(hash)
+	p.sum = ofSequence + ofSummaries
+	if old, had := t.ProducerMap.Set(name, p); had {
+		oldSequence := Mix(hash, old.Sequence)
+		t.ProducerSum -= oldSequence
+		t.SummarySum -= old.sum - oldSequence
+	}
+	t.ProducerSum += ofSequence
+	t.SummarySum += ofSummaries
+}
+
+func (p Producer) check(name string) {
+	hash := xxhash.Sum64String(name)
+	intact.Check("a table's producers", Mix(hash, p.Sequence)+p.digestOfSummaries(hash), p.sum)
+}
+
+// FindProducer returns the zero value for an unknown name. A search that a damaged name has misled ends beside that name.
+func (t *State) FindProducer(name string) Producer {
+	p, found := t.ProducerMap.Get(name)
+	if found {
+		p.check(name)
+		return p
+	}
+	checkOne := func(neighbour string, p Producer) bool {
+		p.check(neighbour)
+		return false
+	}
+	t.ProducerMap.Ascend(name, checkOne)
+	t.ProducerMap.Descend(name, checkOne)
+	return Producer{}
+}
+
+func (t *State) eachProducer(yield func(string, Producer) bool) {
+	t.ProducerMap.Scan(func(name string, p Producer) bool {
+		p.check(name)
+		return yield(name, p)
+	})
+}
+
+func (p Producer) digestOfSummaries(nameHash uint64) uint64 {
+	return Mix(nameHash, xxhash.Sum64String(p.First), xxhash.Sum64String(p.Recent))
+}
+
+// Compare holds a replay of a committed sequence against its original. One that is forgotten neither differs nor is alike.
+func (p Producer) Compare(sequence uint64, replay IngestSummary) (difference string, alike bool) {
+	packed := p.First
+	if sequence > 1 {
+		packed = SkipSummaries(p.Recent, p.Sequence-sequence)
+	}
+	if packed == "" {
+		return "", false
+	}
+	return ReadSummary(new(runstore.NewReader(packed))).Compare(replay)
+}
+
+func (p Producer) save(name string) *wire.Producer {
+	return &wire.Producer{Name: name, Sequence: p.Sequence, First: []byte(p.First), Recent: []byte(p.Recent)}
+}
+
+func loadProducer(saved *wire.Producer) Producer {
+	return Producer{Sequence: saved.GetSequence(), First: string(saved.GetFirst()), Recent: string(saved.GetRecent())}
+}
+
+// Sequence returns a producer's last committed sequence, or 0.
+func (t *State) Sequence(name string) uint64 { return t.FindProducer(name).Sequence }
+
+// Sequences yields every producer's last committed sequence, by name.
+func (im *Image) Sequences(yield func(*tampv1.Sequence) bool) {
+	im.state.eachProducer(func(name string, p Producer) bool { return yield(&tampv1.Sequence{Producer: name, Last: p.Sequence}) })
+}
+
+// Producers is Sequences with what a replay is compared with, for an import.
+func (im *Image) Producers(yield func(*tampv1.Sequence) bool) {
+	im.state.eachProducer(func(name string, p Producer) bool {
+		return yield(&tampv1.Sequence{Producer: name, Last: p.Sequence, First: []byte(p.First), Recent: []byte(p.Recent)})
+	})
+}

@@ -1,0 +1,126 @@
+package table
+
+import (
+	"cmp"
+	"iter"
+	"math"
+	"slices"
+
+	"github.com/quarrystone/tamp/internal/core/runstore"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// It offers at most this many other orders of one merge's inputs.
+const maxGuesses = 16
+
+type Ancestor struct {
+	Origin runstore.Origin
+	Name   string
+	// The number of the first backup that names it, or NoBackup.
+	Backup uint64
+}
+
+const NoBackup = math.MaxUint64
+
+func isKept(backup uint64) bool { return backup != 0 && backup != NoBackup }
+
+// An Age orders files by their first rows. Tokens alone would not do, since a block's tokens are used long after their issue.
+type Age struct{ backup, counter uint64 }
+
+func (a Age) compare(b Age) int {
+	return cmp.Or(cmp.Compare(a.backup, b.backup), cmp.Compare(a.counter, b.counter))
+}
+
+// removals has the inputs of a cell's merges, by the token that wrote the outputs. A merge's inputs are in one list, oldest
+// first, unless backups keep some of them: then there is a list for each record.
+type removals map[runstore.Origin][][]Ancestor
+
+func (im *Image) RemovalsIn(cell runstore.Cell) removals {
+	found := removals{}
+	add := func(by runstore.Successor, files iter.Seq2[runstore.Origin, string], backup uint64) {
+		// A commit that replaced cells has no position, and its rows did not come from the files that it removed.
+		if by.At.Position == 0 || im.state.HomeCell(by.At.Cell) != cell {
+			return
+		}
+		var list []Ancestor
+		for from, name := range files {
+			list = append(list, Ancestor{from, name, backup})
+		}
+		// The records that backups keep of one merge were written in the order of its inputs.
+		if lists := found[by.From]; len(lists) > 0 && isKept(backup) && isKept(lists[len(lists)-1][0].Backup) {
+			lists[len(lists)-1] = append(lists[len(lists)-1], list...)
+		} else if len(list) > 0 {
+			found[by.From] = append(lists, list)
+		}
+	}
+	for record := range im.state.UnneededLog.All {
+		add(record.By, record.Files, 0) // Imports are a table's first files.
+	}
+	for k := range im.state.Kept.All {
+		by, _ := k.Parse()
+		add(by, k.Files, k.First)
+	}
+	for record := range im.state.Garbage.All {
+		add(record.By, record.Files, NoBackup)
+	}
+	return found
+}
+
+// OtherOrders returns the other ways to interleave a merge's lists, for a rebuild to try against the digest.
+func (r removals) OtherOrders(token runstore.Origin, ages map[runstore.Origin]Age, first []Ancestor) (orders []*tampv1.InputOrder) {
+	if len(r[token]) < 2 {
+		return nil
+	}
+	indexes, tried := map[Ancestor]uint32{}, [][]Ancestor{first}
+	for i, in := range first {
+		indexes[in] = uint32(i)
+	}
+	for guess := 1; guess <= min(len(first)+1, maxGuesses); guess++ {
+		inputs := r.InputsOf(token, ages, guess)
+		if slices.ContainsFunc(tried, func(other []Ancestor) bool { return slices.Equal(other, inputs) }) {
+			continue
+		}
+		order := &tampv1.InputOrder{}
+		for _, in := range inputs {
+			order.Indexes = append(order.Indexes, indexes[in])
+		}
+		orders, tried = append(orders, order), append(tried, inputs)
+	}
+	return orders
+}
+
+// InputsOf joins a merge's lists. No record says how they interleave, so it goes by the age of each input's first rows.
+// Where the same backup was the first to have those, guess 0 goes by their tokens. Guess n lets the first list win n-1 such ties,
+// and lose the rest. If the order is wrong in a newest-wins table, the rebuilt file has another digest, and is refused.
+func (r removals) InputsOf(token runstore.Origin, ages map[runstore.Origin]Age, guess int) (inputs []Ancestor) {
+	lists, wins := slices.Clone(r[token]), guess-1
+	for {
+		if lists = slices.DeleteFunc(lists, func(list []Ancestor) bool { return len(list) == 0 }); len(lists) == 0 {
+			return inputs
+		}
+		next := 0
+		for i := 1; i < len(lists); i++ {
+			a, b := r.ageOf(lists[i][0], ages), r.ageOf(lists[next][0], ages)
+			switch isTie := guess > 0 && a.backup == b.backup; {
+			case isTie && wins > 0:
+				wins--
+			case isTie || a.compare(b) < 0:
+				next = i
+			}
+		}
+		inputs, lists[next] = append(inputs, lists[next][0]), lists[next][1:]
+	}
+}
+
+// ageOf returns the age of the oldest among a file and its known ancestors.
+func (r removals) ageOf(f Ancestor, ages map[runstore.Origin]Age) Age {
+	if _, known := ages[f.Origin]; !known {
+		ages[f.Origin] = Age{f.Backup, f.Origin.Counter}
+		for _, in := range slices.Concat(r[f.Origin]...) {
+			if older := r.ageOf(in, ages); older.compare(ages[f.Origin]) < 0 {
+				ages[f.Origin] = older
+			}
+		}
+	}
+	return ages[f.Origin]
+}
