@@ -6,6 +6,7 @@
 //   - A [Ledger] is told of every row, as kept or as dropped. It says where a file ends, and makes what a commit declares of
 //     the files and the drops. So the sums that the catalog compares with the inputs' are of rows that were really seen.
 //   - A [Sample] chooses the jobs whose outputs are read back, since sums of what a writer was given cannot show its bugs.
+//   - [Copies] checks the blocks that went to an output without being decoded.
 //   - An [Uploader] names and stores the files.
 package merging
 
@@ -87,7 +88,10 @@ type Ledger struct {
 	Rule
 	// TargetBytes is the size at which a file ends.
 	TargetBytes uint64
-	kind        DigestKind
+	// Slice has the keys that the job merges.
+	Slice Slice
+	kind  DigestKind
+	folds bool
 	// cuts are those above every key that was kept.
 	cuts Cuts
 
@@ -101,7 +105,10 @@ type Ledger struct {
 // NewLedger starts with no rows. job is nil for an ingest.
 func NewLedger(table *tampv1.TableSpec, job *tampv1.Job, kind DigestKind) *Ledger {
 	target := cmp.Or(table.GetPolicy().GetTargetFileBytes(), math.MaxInt64)
-	return &Ledger{Rule: RuleOf(table, job), TargetBytes: min(target, math.MaxInt64), kind: kind, cuts: job.GetCutKeys()}
+	return &Ledger{
+		Rule: RuleOf(table, job), TargetBytes: min(target, math.MaxInt64),
+		kind: kind, folds: job.GetRewrite().GetFold() != nil, cuts: job.GetCutKeys(),
+	}
 }
 
 // Cuts returns those that are above every key so far. The rows of one call to Keep must not span any.
@@ -123,13 +130,14 @@ func (l *Ledger) Keep(first, last []byte, rows Sum) {
 		l.cuts.Pass(first)
 	}
 	l.maxKey = append(l.maxKey[:0], last...)
-	l.open.add(rows)
+	l.open.Add(rows)
 }
 
 // Drop counts rows that are not written.
-func (l *Ledger) Drop(fate Fate, rows Sum) { l.dropped[fate].add(rows) }
+func (l *Ledger) Drop(fate Fate, rows Sum) { l.dropped[fate].Add(rows) }
 
-func (s *Sum) add(more Sum) {
+// Add counts more rows.
+func (s *Sum) Add(more Sum) {
 	s.Rows += more.Rows
 	s.Tombstones += more.Tombstones
 	s.Digest += more.Digest
