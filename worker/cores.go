@@ -50,20 +50,36 @@ func (c *Config) cores() int {
 // Compute comes after a job's first reads, and waits a few seconds at most for a core that no other job is using. Jobs that shared
 // the cores would end together, and then all wait for the store. Call done before the last upload. It may be called again.
 func (t *Task) Compute(ctx context.Context) (done func()) {
-	var bytes uint64
+	t.stages.enter(waitingForCore)
+	hasTurn := t.awaitTurn(ctx)
+	t.stages.enter(computing)
+	return sync.OnceFunc(func() {
+		t.stages.enter(finishing)
+		if hasTurn {
+			<-t.turns
+		}
+	})
+}
+
+func (t *Task) awaitTurn(ctx context.Context) (hasTurn bool) {
+	if t.turns == nil || t.inputBytes() < leastTurnBytes {
+		return false
+	}
+	defer t.Progress()
+	select {
+	case t.turns <- struct{}{}:
+		return true
+	case <-time.After(turnPatience):
+	case <-ctx.Done():
+	}
+	return false
+}
+
+func (t *Task) inputBytes() (bytes uint64) {
 	for _, run := range t.Job.GetInputs() {
 		for _, file := range run.GetFiles() {
 			bytes += file.GetBytes()
 		}
 	}
-	if t.turns != nil && bytes >= leastTurnBytes {
-		defer t.Progress()
-		select {
-		case t.turns <- struct{}{}:
-			return sync.OnceFunc(func() { <-t.turns })
-		case <-time.After(turnPatience):
-		case <-ctx.Done():
-		}
-	}
-	return func() {}
+	return bytes
 }

@@ -25,6 +25,8 @@ type Task struct {
 	// These are nil outside Run.
 	memory *memory
 	turns  chan struct{}
+	// stages is nil unless the worker logs at the debug level.
+	stages *stages
 	// outage is kept because a format's library may hide a failed read, or report it as a damaged file.
 	outage atomic.Pointer[StoreDownError]
 }

@@ -175,6 +175,7 @@ func (w *worker) attempt(lease *client.Lease) (result Result, err error) {
 	if w.Began != nil {
 		defer w.Began(lease.Lease)()
 	}
+	defer w.logStages(lease, task)()
 	result, err = merger.Merge(lease.Context(), task)
 	if err == nil && slices.Contains(result.Files, nil) {
 		err = errors.New("the merger returned a nil file")
@@ -214,6 +215,8 @@ func (w *worker) giveUp(slot *client.Slot, lease *client.Lease, err error) {
 func (w *worker) judged(lease *client.Lease, _ uint64, err error) {
 	if err != nil {
 		w.warn("result not acknowledged", lease, err)
+	} else if w.debugging() {
+		w.Logger.Debug("result acknowledged", attemptOf(lease)...)
 	}
 	if w.Settled != nil {
 		w.Settled(lease.Lease, err)
@@ -221,7 +224,12 @@ func (w *worker) judged(lease *client.Lease, _ uint64, err error) {
 }
 
 func (w *worker) warn(message string, lease *client.Lease, err error) {
-	w.Logger.Warn(message, "table", lease.GetTable().GetName(), "job", lease.GetJob().GetId(), "attempt", lease.GetJob().GetAttempt(), "cause", err)
+	w.Logger.Warn(message, append(attemptOf(lease), "cause", err)...)
+}
+
+// attemptOf returns the attributes that name an attempt in the log.
+func attemptOf(lease *client.Lease) []any {
+	return []any{"table", lease.GetTable().GetName(), "job", lease.GetJob().GetId(), "attempt", lease.GetJob().GetAttempt()}
 }
 
 func (w *worker) shutDown(serving *sync.WaitGroup, interrupt func(), slots []*client.Slot) {
