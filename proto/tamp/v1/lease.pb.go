@@ -37,7 +37,8 @@ const (
 	ReleaseCause_RELEASE_CAUSE_WORKER_FAULT ReleaseCause = 70
 	// The outputs are too many for one commit. The next attempt gets a larger target_file_bytes.
 	ReleaseCause_RELEASE_CAUSE_RESULT_TOO_LARGE ReleaseCause = 71
-	// The job needs more memory than the worker has: see needs_memory_bytes. It costs the job no attempt.
+	// The job needs more memory than the worker has: see needs_memory_bytes. Without that figure, it needs more scratch disk
+	// than the worker has even when idle. It costs the job no attempt.
 	ReleaseCause_RELEASE_CAUSE_NO_ROOM ReleaseCause = 4
 )
 
@@ -487,6 +488,8 @@ type Job struct {
 	Rewrite *Rewrite `protobuf:"bytes,350,opt,name=rewrite,proto3" json:"rewrite,omitempty"`
 	// The length of the inputs' cell, if that is a joined one.
 	WindowSeconds int64 `protobuf:"varint,300,opt,name=window_seconds,json=windowSeconds,proto3" json:"window_seconds,omitempty"`
+	// Set if the job is for only one range of its inputs' keys.
+	Slice         *Slice `protobuf:"bytes,6,opt,name=slice,proto3" json:"slice,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -575,6 +578,13 @@ func (x *Job) GetWindowSeconds() int64 {
 		return x.WindowSeconds
 	}
 	return 0
+}
+
+func (x *Job) GetSlice() *Slice {
+	if x != nil {
+		return x.Slice
+	}
+	return nil
 }
 
 // A capability is a name, such as "parquet+cells", for rules that a program keeps. A table may need one of its writers,
@@ -1102,7 +1112,13 @@ type CommitRequest struct {
 	Declare []*DeclareSchemaRequest `protobuf:"bytes,720,rep,name=declare,proto3" json:"declare,omitempty"`
 	// Optional, for an ingest whose rows depend on what its writer has read: the version of the table that it read. The commit
 	// is a conflict if Table.guarded_version is later. Otherwise it sets that version. Needs level 5.
-	ReadVersion   *uint64 `protobuf:"varint,750,opt,name=read_version,json=readVersion,proto3,oneof" json:"read_version,omitempty"`
+	ReadVersion *uint64 `protobuf:"varint,750,opt,name=read_version,json=readVersion,proto3,oneof" json:"read_version,omitempty"`
+	// For a job with a slice: one for each shared input, in the order in which the job lists them. With the other inputs,
+	// they must add up to the outputs and the drops.
+	Shares []*Share `protobuf:"bytes,10,rep,name=shares,proto3" json:"shares,omitempty"`
+	// For a job with divide_into: fewer keys than that, rising, each above the slice's from_key and below its before_key.
+	// Each begins a new part. There may be none, if the rows cannot be divided.
+	DividingKeys  [][]byte `protobuf:"bytes,11,rep,name=dividing_keys,json=dividingKeys,proto3" json:"dividing_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1219,6 +1235,20 @@ func (x *CommitRequest) GetReadVersion() uint64 {
 		return *x.ReadVersion
 	}
 	return 0
+}
+
+func (x *CommitRequest) GetShares() []*Share {
+	if x != nil {
+		return x.Shares
+	}
+	return nil
+}
+
+func (x *CommitRequest) GetDividingKeys() [][]byte {
+	if x != nil {
+		return x.DividingKeys
+	}
+	return nil
 }
 
 // Some cells, as a writer read them in one listing without a key filter. A commit with this succeeds only if
@@ -1644,7 +1674,7 @@ var File_proto_tamp_v1_lease_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x19proto/tamp/v1/lease.proto\x12\atamp.v1\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x1bproto/tamp/v1/rebuild.proto\x1a\x1bproto/tamp/v1/rewrite.proto\x1a\x1aproto/tamp/v1/schema.proto\x1a\x19proto/tamp/v1/table.proto\"\x90\x01\n" +
+	"\x19proto/tamp/v1/lease.proto\x12\atamp.v1\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x1bproto/tamp/v1/rebuild.proto\x1a\x1bproto/tamp/v1/rewrite.proto\x1a\x1aproto/tamp/v1/schema.proto\x1a\x19proto/tamp/v1/slice.proto\x1a\x19proto/tamp/v1/table.proto\"\x90\x01\n" +
 	"\x05Token\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\aR\vincarnation\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x18\n" +
@@ -1665,7 +1695,7 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\fblock_tokens\x18= \x01(\rR\vblockTokens\x12$\n" +
 	"\x05store\x18Z \x01(\v2\x0e.tamp.v1.StoreR\x05store\x12\x1f\n" +
 	"\vstore_moved\x18[ \x01(\bR\n" +
-	"storeMoved\"\x8b\x02\n" +
+	"storeMoved\"\xb1\x02\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12$\n" +
@@ -1674,7 +1704,8 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\bcut_keys\x18\x05 \x03(\fR\acutKeys\x12\x14\n" +
 	"\x05merge\x18F \x01(\x04R\x05merge\x12+\n" +
 	"\arewrite\x18\xde\x02 \x01(\v2\x10.tamp.v1.RewriteR\arewrite\x12&\n" +
-	"\x0ewindow_seconds\x18\xac\x02 \x01(\x03R\rwindowSeconds\"N\n" +
+	"\x0ewindow_seconds\x18\xac\x02 \x01(\x03R\rwindowSeconds\x12$\n" +
+	"\x05slice\x18\x06 \x01(\v2\x0e.tamp.v1.SliceR\x05slice\"N\n" +
 	"\x12BeginIngestRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\"\n" +
 	"\fcapabilities\x18\x02 \x03(\tR\fcapabilities\"b\n" +
@@ -1710,7 +1741,7 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\adeleted\x18\x05 \x01(\x04R\adeleted\x12\x16\n" +
 	"\x06folded\x18\x06 \x01(\x04R\x06folded\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12#\n" +
-	"\rcolumn_digest\x18\x04 \x01(\x06R\fcolumnDigest\"\xe1\x03\n" +
+	"\rcolumn_digest\x18\x04 \x01(\x06R\fcolumnDigest\"\xae\x04\n" +
 	"\rCommitRequest\x12$\n" +
 	"\x05token\x18\x01 \x01(\v2\x0e.tamp.v1.TokenR\x05token\x12 \n" +
 	"\x04runs\x18\x02 \x03(\v2\f.tamp.v1.RunR\x04runs\x12$\n" +
@@ -1724,7 +1755,10 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"inputsHash\x12\x1c\n" +
 	"\tunchanged\x18\t \x01(\bR\tunchanged\x128\n" +
 	"\adeclare\x18\xd0\x05 \x03(\v2\x1d.tamp.v1.DeclareSchemaRequestR\adeclare\x12'\n" +
-	"\fread_version\x18\xee\x05 \x01(\x04H\x00R\vreadVersion\x88\x01\x01B\x0f\n" +
+	"\fread_version\x18\xee\x05 \x01(\x04H\x00R\vreadVersion\x88\x01\x01\x12&\n" +
+	"\x06shares\x18\n" +
+	" \x03(\v2\x0e.tamp.v1.ShareR\x06shares\x12#\n" +
+	"\rdividing_keys\x18\v \x03(\fR\fdividingKeysB\x0f\n" +
 	"\r_read_version\"\xb5\x02\n" +
 	"\vReplacement\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\x04R\atableId\x12 \n" +
@@ -1833,9 +1867,11 @@ var file_proto_tamp_v1_lease_proto_goTypes = []any{
 	(*Store)(nil),                // 20: tamp.v1.Store
 	(*Run)(nil),                  // 21: tamp.v1.Run
 	(*Rewrite)(nil),              // 22: tamp.v1.Rewrite
-	(Rebuild)(0),                 // 23: tamp.v1.Rebuild
-	(*DeclareSchemaRequest)(nil), // 24: tamp.v1.DeclareSchemaRequest
-	(*Cells)(nil),                // 25: tamp.v1.Cells
+	(*Slice)(nil),                // 23: tamp.v1.Slice
+	(Rebuild)(0),                 // 24: tamp.v1.Rebuild
+	(*DeclareSchemaRequest)(nil), // 25: tamp.v1.DeclareSchemaRequest
+	(*Share)(nil),                // 26: tamp.v1.Share
+	(*Cells)(nil),                // 27: tamp.v1.Cells
 }
 var file_proto_tamp_v1_lease_proto_depIdxs = []int32{
 	3,  // 0: tamp.v1.Lease.token:type_name -> tamp.v1.Token
@@ -1844,24 +1880,26 @@ var file_proto_tamp_v1_lease_proto_depIdxs = []int32{
 	20, // 3: tamp.v1.Lease.store:type_name -> tamp.v1.Store
 	21, // 4: tamp.v1.Job.inputs:type_name -> tamp.v1.Run
 	22, // 5: tamp.v1.Job.rewrite:type_name -> tamp.v1.Rewrite
-	3,  // 6: tamp.v1.RenewRequest.token:type_name -> tamp.v1.Token
-	3,  // 7: tamp.v1.CommitRequest.token:type_name -> tamp.v1.Token
-	21, // 8: tamp.v1.CommitRequest.runs:type_name -> tamp.v1.Run
-	12, // 9: tamp.v1.CommitRequest.drops:type_name -> tamp.v1.Drops
-	23, // 10: tamp.v1.CommitRequest.rebuild:type_name -> tamp.v1.Rebuild
-	14, // 11: tamp.v1.CommitRequest.replace:type_name -> tamp.v1.Replacement
-	24, // 12: tamp.v1.CommitRequest.declare:type_name -> tamp.v1.DeclareSchemaRequest
-	25, // 13: tamp.v1.Replacement.cells:type_name -> tamp.v1.Cells
-	15, // 14: tamp.v1.Replacement.read:type_name -> tamp.v1.CellVersion
-	3,  // 15: tamp.v1.ReleaseRequest.token:type_name -> tamp.v1.Token
-	0,  // 16: tamp.v1.ReleaseRequest.cause:type_name -> tamp.v1.ReleaseCause
-	1,  // 17: tamp.v1.Verdict.kind:type_name -> tamp.v1.VerdictKind
-	2,  // 18: tamp.v1.Refusal.code:type_name -> tamp.v1.RefusalCode
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	23, // 6: tamp.v1.Job.slice:type_name -> tamp.v1.Slice
+	3,  // 7: tamp.v1.RenewRequest.token:type_name -> tamp.v1.Token
+	3,  // 8: tamp.v1.CommitRequest.token:type_name -> tamp.v1.Token
+	21, // 9: tamp.v1.CommitRequest.runs:type_name -> tamp.v1.Run
+	12, // 10: tamp.v1.CommitRequest.drops:type_name -> tamp.v1.Drops
+	24, // 11: tamp.v1.CommitRequest.rebuild:type_name -> tamp.v1.Rebuild
+	14, // 12: tamp.v1.CommitRequest.replace:type_name -> tamp.v1.Replacement
+	25, // 13: tamp.v1.CommitRequest.declare:type_name -> tamp.v1.DeclareSchemaRequest
+	26, // 14: tamp.v1.CommitRequest.shares:type_name -> tamp.v1.Share
+	27, // 15: tamp.v1.Replacement.cells:type_name -> tamp.v1.Cells
+	15, // 16: tamp.v1.Replacement.read:type_name -> tamp.v1.CellVersion
+	3,  // 17: tamp.v1.ReleaseRequest.token:type_name -> tamp.v1.Token
+	0,  // 18: tamp.v1.ReleaseRequest.cause:type_name -> tamp.v1.ReleaseCause
+	1,  // 19: tamp.v1.Verdict.kind:type_name -> tamp.v1.VerdictKind
+	2,  // 20: tamp.v1.Refusal.code:type_name -> tamp.v1.RefusalCode
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_lease_proto_init() }
@@ -1873,6 +1911,7 @@ func file_proto_tamp_v1_lease_proto_init() {
 	file_proto_tamp_v1_rebuild_proto_init()
 	file_proto_tamp_v1_rewrite_proto_init()
 	file_proto_tamp_v1_schema_proto_init()
+	file_proto_tamp_v1_slice_proto_init()
 	file_proto_tamp_v1_table_proto_init()
 	file_proto_tamp_v1_lease_proto_msgTypes[10].OneofWrappers = []any{}
 	file_proto_tamp_v1_lease_proto_msgTypes[11].OneofWrappers = []any{}
