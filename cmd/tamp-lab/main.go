@@ -13,15 +13,20 @@ import (
 
 	"github.com/quarrystone/tamp/internal/proof/chaos"
 	"github.com/quarrystone/tamp/internal/proof/lab"
+	"github.com/quarrystone/tamp/internal/proof/lab/timeline"
 )
 
 const usage = `Usage: tamp-lab COMMAND
 
-  bench   Measure a scenario and check its outcome. See tamp-lab bench --help.
-  chaos   Break a cluster under load, and check every promise. See tamp-lab chaos --help.
+  bench            Measure a scenario and check its outcome. See tamp-lab bench --help.
+  chaos            Break a cluster under load, and check every promise. See tamp-lab chaos --help.
+  watch DIR        Write samples of this machine's use into a folder, until interrupted.
+  timeline DIR...  Show where the time of "bench fleet" went, from every machine's folder.
 `
 
-var commands = map[string]func(ctx context.Context, args []string, stdout, stderr io.Writer) error{"bench": lab.Bench, "chaos": chaos.Main}
+var commands = map[string]func(ctx context.Context, args []string, stdout, stderr io.Writer) error{
+	"bench": lab.Bench, "chaos": chaos.Main, "watch": timeline.Watch, "timeline": timeline.Report,
+}
 
 func main() {
 	chaos.RunIfChild()

@@ -22,12 +22,14 @@ type config struct {
 	login local.Login
 
 	scenario scenario
-	seed     uint64
-	name     string
-	json     bool
-	profile  string
-	window   time.Duration
-	startAt  int64
+	// given has the names of the flags on the command line.
+	given   map[string]bool
+	seed    uint64
+	name    string
+	json    bool
+	profile string
+	window  time.Duration
+	startAt int64
 
 	cluster                       string
 	coordinator                   string
@@ -71,6 +73,7 @@ type config struct {
 	workerProgram   string
 	merge           mergeFlags
 	metrics         metricsFlags
+	machine         machineFlags
 	day             dayFlags
 	backfill        backfillFlags
 	policy          policyFlags
@@ -150,6 +153,7 @@ func parseConfig(args []string, out io.Writer) (config, error) {
 	if err != nil {
 		return c, err
 	}
+	c.given = given
 	if s.realFiles || c.store.madeUp {
 		if err := c.store.check(given); err != nil {
 			return c, err

@@ -43,12 +43,27 @@ func (h *histogram) quantile(q float64) time.Duration {
 	for i := range h.counts {
 		seen += h.counts[i].Load()
 		if seen >= rank {
-			shift := max(i>>stepBits-1, 0)
-			top := (i-shift<<stepBits+1)<<shift - 1
-			return min(time.Duration(top)*time.Microsecond, most)
+			return min(topOf(i), most)
 		}
 	}
 	return most
+}
+
+// topOf returns the longest duration that a bucket counts.
+func topOf(bucket int) time.Duration {
+	shift := max(bucket>>stepBits-1, 0)
+	return time.Duration((bucket-shift<<stepBits+1)<<shift-1) * time.Microsecond
+}
+
+// buckets returns the counts by the top of each bucket, so that those of several machines can be added up.
+func (h *histogram) buckets() map[time.Duration]uint64 {
+	counts := map[time.Duration]uint64{}
+	for i := range h.counts {
+		if n := h.counts[i].Load(); n > 0 {
+			counts[topOf(i)] = n
+		}
+	}
+	return counts
 }
 
 func (h *histogram) latency() latency {

@@ -44,42 +44,48 @@ var metrics = scenario{
 	ownTables: true,
 	defaults: func(c *config) {
 		c.tables, c.workerProcesses, c.writers, c.listings, c.deleteDelay, c.store.kind = 40, 4, runtime.NumCPU(), 100, time.Second, distantStore
+		c.metrics.cells, c.metrics.maxMB, c.machine.count = 60, 20, 1
 	},
-	flags: func(c *config, f *flag.FlagSet) {
-		m := &c.metrics
-		f.StringVar(&m.kindNames, "kinds", everyKind, "`kinds` that the tables take in turn, separated by commas: sstable or parquet; /time, /series or /tenant; /append or /newest")
-		f.IntVar(&m.cells, "cells", 60, "cells of --fan-in files each")
-		f.IntVar(&m.deepCells, "deep-cells", 4, "further cells of --deep-files files each, in the first tables")
-		f.IntVar(&m.deepFiles, "deep-files", 200, "files in each deep cell, which have the smallest size")
-		f.Float64Var(&m.minMB, "min-file-mb", 2, "about the smallest size of a cell's files")
-		f.Float64Var(&m.maxMB, "max-file-mb", 20, "about the largest")
-		f.Float64Var(&m.late, "late", 0.0001, "share of each file's rows that belong to the times of earlier files")
-		f.StringVar(&m.arrival, "arrival", arriveAsBacklog, "backlog, which is committed before the clock starts, or live, which is written inside it")
-		f.Uint64Var(&m.shrink, "shrink", 1, "divide the sizes of files, and the tables' target and full sizes, by this")
-		f.StringVar(&c.workerProgram, "worker", "", "run this `program`, another build of tamp, as the workers (default: as --coordinator)")
-	},
+	flags: func(c *config, f *flag.FlagSet) { c.metrics.bind(c, f) },
 	check: func(c *config) error {
-		m := &c.metrics
-		for name := range strings.SplitSeq(m.kindNames, ",") {
-			kind, err := samples.ParseKind(name)
-			if err != nil {
-				return err
-			}
-			m.kinds = append(m.kinds, kind)
-		}
-		switch {
-		case c.cluster != "" || c.workerProcesses < 1:
+		if c.cluster != "" || c.workerProcesses < 1 {
 			return errors.New("metrics needs a cluster of its own, and --worker-processes above 0")
-		case m.arrival != arriveAsBacklog && m.arrival != arriveLive:
-			return fmt.Errorf("--arrival is %q; give backlog or live", m.arrival)
-		case min(m.cells, m.deepCells) < 0 || m.cells+m.deepCells == 0 || m.deepFiles < 2 || m.deepFiles > samples.MaxFiles:
-			return fmt.Errorf("give some --cells or --deep-cells, and from 2 to %d --deep-files", samples.MaxFiles)
-		case !(m.minMB > 0 && m.maxMB >= m.minMB && m.late >= 0 && m.late <= 1) || m.shrink < 1:
-			return errors.New("--min-file-mb and --shrink must be above 0, --max-file-mb no smaller than --min-file-mb, and --late a share of 1")
 		}
-		return nil
+		return c.metrics.check()
 	},
 	run: runMetrics,
+}
+
+func (m *metricsFlags) bind(c *config, f *flag.FlagSet) {
+	f.StringVar(&m.kindNames, "kinds", everyKind, "`kinds` that the tables take in turn, separated by commas: sstable or parquet; /time, /series or /tenant; /append or /newest")
+	f.IntVar(&m.cells, "cells", m.cells, "cells of --fan-in files each")
+	f.IntVar(&m.deepCells, "deep-cells", 4, "further cells of --deep-files files each, in the first tables")
+	f.IntVar(&m.deepFiles, "deep-files", 200, "files in each deep cell, which have the smallest size")
+	f.Float64Var(&m.minMB, "min-file-mb", 2, "about the smallest size of a cell's files")
+	f.Float64Var(&m.maxMB, "max-file-mb", m.maxMB, "about the largest")
+	f.Float64Var(&m.late, "late", 0.0001, "share of each file's rows that belong to the times of earlier files")
+	f.StringVar(&m.arrival, "arrival", arriveAsBacklog, "backlog, which is committed before the clock starts, or live, which is written inside it")
+	f.Uint64Var(&m.shrink, "shrink", 1, "divide the sizes of files, and the tables' target and full sizes, by this")
+	f.StringVar(&c.workerProgram, "worker", "", "run this `program`, another build of tamp, as the workers (default: as --coordinator)")
+}
+
+func (m *metricsFlags) check() error {
+	for name := range strings.SplitSeq(m.kindNames, ",") {
+		kind, err := samples.ParseKind(name)
+		if err != nil {
+			return err
+		}
+		m.kinds = append(m.kinds, kind)
+	}
+	switch {
+	case m.arrival != arriveAsBacklog && m.arrival != arriveLive:
+		return fmt.Errorf("--arrival is %q; give backlog or live", m.arrival)
+	case min(m.cells, m.deepCells) < 0 || m.cells+m.deepCells == 0 || m.deepFiles < 2 || m.deepFiles > samples.MaxFiles:
+		return fmt.Errorf("give some --cells or --deep-cells, and from 2 to %d --deep-files", samples.MaxFiles)
+	case !(m.minMB > 0 && m.maxMB >= m.minMB && m.late >= 0 && m.late <= 1) || m.shrink < 1:
+		return errors.New("--min-file-mb and --shrink must be above 0, --max-file-mb no smaller than --min-file-mb, and --late a share of 1")
+	}
+	return nil
 }
 
 // A metricsRun is the cells of that scenario.
@@ -90,6 +96,8 @@ type metricsRun struct {
 	sampled []sampledCell
 	// met counts the runs of the deepest cell in each listing.
 	met depths
+	// These time the three steps of an ingest.
+	begins, uploads, commits histogram
 }
 
 type sampledCell struct {
@@ -159,8 +167,13 @@ func (m *metricsRun) plan(ctx context.Context) error {
 		if i >= f.deepCells {
 			t, files, mb = m.tableOf(i), m.fanIn, f.minMB*math.Pow(f.maxMB/f.minMB, fraction(mix(m.seed, uint64(i), 3)))
 		}
-		cell := samples.NewCell(kindOf(t), mix(m.seed, uint64(i), 4), mb*1e6/float64(f.shrink), f.late)
-		m.sampled = append(m.sampled, sampledCell{cell, t, t.cells.Add(1) - 1, files})
+		if window := t.cells.Add(1) - 1; i%m.machine.count == m.machine.index {
+			cell := samples.NewCell(kindOf(t), mix(m.seed, uint64(i), 4), mb*1e6/float64(f.shrink), f.late)
+			m.sampled = append(m.sampled, sampledCell{cell, t, window, files})
+		}
+	}
+	if m.machine.index > 0 {
+		return nil
 	}
 	return parallel(ctx, 64, len(m.tables), func(ctx context.Context, i int) error {
 		spec := kindOf(m.tables[i]).Spec(m.tables[i].name)
@@ -168,8 +181,10 @@ func (m *metricsRun) plan(ctx context.Context) error {
 		if f.shrink > 1 {
 			spec.Policy.TargetFileBytes, spec.Policy.FullRunBytes = targetFileBytes/f.shrink, fullRunBytes/f.shrink
 		}
-		_, err := m.cluster.client(i).CreateTable(ctx, spec)
-		return err
+		if f.arrival == arriveAsBacklog {
+			spec.Policy.MaxBacklogRuns, spec.Policy.MaxBacklogBytes = math.MaxInt32, math.MaxInt64
+		}
+		return m.createCounted(ctx, m.tables[i], spec)
 	})
 }
 
@@ -182,39 +197,54 @@ func (m *metricsRun) writeCell(ctx context.Context, i int) error {
 		if err != nil {
 			return fmt.Errorf("begin an ingest into %s: %w", cell.table.name, err)
 		}
+		begun := time.Now()
 		files, err := cell.UploadNext(ctx, by, m.store, ingest)
 		if err != nil {
 			return fmt.Errorf("upload to %s: %w", cell.table.name, err)
 		}
+		uploaded := time.Now()
 		if err := m.commitIngest(ctx, cell.table, ingest, []*tampv1.Run{{Partition: partition, Window: cell.window, Files: files}}); err != nil {
 			return err
 		}
 		m.tally.ingest.add(time.Since(began))
+		m.begins.add(begun.Sub(began))
+		m.uploads.add(uploaded.Sub(begun))
+		m.commits.add(time.Since(uploaded))
 	}
 	return nil
 }
 
 // drain returns once write has returned, no merge is left and the garbage is gone. Readers list the tables meanwhile.
 func (m *metricsRun) drain(ctx context.Context, write func(context.Context) error) (drained progress, err error) {
-	group, ctx := errgroup.WithContext(ctx)
-	var over atomic.Bool
-	group.Go(func() (err error) {
-		defer over.Store(true)
+	list := func(ctx context.Context, i int, due time.Time) error {
+		return m.listDeepest(ctx, i, due, &m.tally.list, &m.met)
+	}
+	err = m.listDuring(ctx, list, func(ctx context.Context) (err error) {
 		if err = write(ctx); err == nil {
 			drained, err = m.awaitRest(ctx)
 		}
 		return err
 	})
+	return drained, err
+}
+
+// listDuring makes this machine's share of the listings until work returns.
+func (m *metricsRun) listDuring(ctx context.Context, list func(ctx context.Context, i int, due time.Time) error, work func(context.Context) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	var over atomic.Bool
+	group.Go(func() error {
+		defer over.Store(true)
+		return work(ctx)
+	})
 	if m.listings > 0 {
-		listings := schedule{began: time.Now(), rate: m.listings, more: func(int, time.Time) bool { return !over.Load() }}
+		listings := schedule{began: time.Now(), rate: m.listings / float64(m.machine.count), more: func(int, time.Time) bool { return !over.Load() }}
 		group.Go(func() error {
 			return listings.run(ctx, minReaders, func(ctx context.Context, i int, due time.Time) error {
-				return m.listDeepest(ctx, i, due, &m.tally.list, &m.met)
+				return list(ctx, i*m.machine.count+m.machine.index, due)
 			})
 		})
 	}
-	err = group.Wait()
-	return drained, err
+	return group.Wait()
 }
 
 // rest has the merges done that the tables would get after their quiet time, without waiting ten minutes for it.
@@ -235,16 +265,13 @@ func (m *metricsRun) checkCells(ctx context.Context, r *metricsReport) error {
 	var mostRuns, largest atomic.Int64
 	err := parallel(ctx, runtime.NumCPU(), len(m.sampled), func(ctx context.Context, i int) error {
 		cell := m.sampled[i]
-		listing, err := m.cluster.client(i).List(ctx, &tampv1.ListFilesRequest{Table: cell.table.name})
+		listing, err := m.cluster.client(i).List(ctx, &tampv1.ListFilesRequest{
+			Table: cell.table.name, Partition: new(partition), MinWindow: &cell.window, MaxWindow: &cell.window,
+		})
 		if err != nil {
 			return err
 		}
-		var runs []*tampv1.Run
-		for _, run := range listing.GetRuns() {
-			if run.GetWindow() == cell.window {
-				runs = append(runs, run)
-			}
-		}
+		runs := listing.GetRuns()
 		found, err := cell.Check(runs, func(file *tampv1.File) ([]byte, error) {
 			raise(&largest, int64(file.GetBytes()))
 			body, err := m.store.Get(ctx, file.GetPath(), 0, int64(file.GetBytes()))

@@ -45,6 +45,8 @@ type progress struct {
 	jobs, retired, mergedBytes uint64
 	// lastJob is when the count of jobs last rose, and idle when no job or garbage was left.
 	lastJob, idle time.Time
+	// shardsIdle is when each shard last had a job or garbage.
+	shardsIdle map[uint32]time.Time
 }
 
 // A planner notices a cell that has fallen quiet within about a second, so a cluster that is idle for this long is at rest.
@@ -54,7 +56,7 @@ const restAfter = 3 * time.Second
 func (b *bench) awaitRest(ctx context.Context) (p progress, err error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, 4*checkTimeout, errors.New("the cluster did not come to rest"))
 	defer cancel()
-	p.lastJob, p.idle = time.Now(), time.Now()
+	p.lastJob, p.idle, p.shardsIdle = time.Now(), time.Now(), map[uint32]time.Time{}
 	for time.Since(p.idle) < restAfter {
 		if !sleep(ctx, 100*time.Millisecond) {
 			return p, context.Cause(ctx)
@@ -71,11 +73,12 @@ func (b *bench) awaitRest(ctx context.Context) (p progress, err error) {
 		}
 		p.retired, p.mergedBytes = total(all, (*tampv1.ShardStatus).GetRetiredFiles), total(all, (*tampv1.ShardStatus).GetMergedBytes)
 		// Only a shard's leader knows its ready jobs, so every replica is asked.
-		busy := func(s *tampv1.ShardStatus) uint64 {
-			return s.GetReadyJobs() + s.GetRunningJobs() + s.GetWaitingJobs() + s.GetGarbageFiles()
-		}
-		if most(all, func(node *tampv1.NodeStatus) uint64 { return ofNode(node, busy) }) > 0 {
-			p.idle = time.Now()
+		for _, node := range all {
+			for _, s := range node.GetShards() {
+				if _, seen := p.shardsIdle[s.GetShard()]; !seen || s.GetReadyJobs()+s.GetRunningJobs()+s.GetWaitingJobs()+s.GetGarbageFiles() > 0 {
+					p.idle, p.shardsIdle[s.GetShard()] = time.Now(), time.Now()
+				}
+			}
 		}
 	}
 	return p, nil

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -36,12 +37,12 @@ func startLoneWorker(ctx context.Context, c *cluster, program string) (*workerPr
 }
 
 // startWorkerProgram runs a build of tamp, or the lab's own if program is empty, on so many processors.
-func startWorkerProgram(c *cluster, program string, cores int) (*workerProgram, error) {
+func startWorkerProgram(c *cluster, program string, cores int, flags ...string) (*workerProgram, error) {
 	executable, err := os.Executable()
 	if err != nil {
 		return nil, err
 	}
-	cmd := exec.Command(cmp.Or(program, executable), append([]string{"worker", "--cluster", strings.Join(c.addresses, ",")}, c.workerLogin.Args()...)...)
+	cmd := exec.Command(cmp.Or(program, executable), slices.Concat([]string{"worker", "--cluster", strings.Join(c.addresses, ",")}, c.workerLogin.Args(), flags)...)
 	cmd.Env = append(c.workerCredentials.Env(), local.ChildVariable+"=1", "GOMAXPROCS="+strconv.Itoa(cores), "TMPDIR="+os.TempDir())
 	var log bytes.Buffer
 	cmd.Stderr = &log
