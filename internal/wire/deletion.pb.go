@@ -594,7 +594,9 @@ type SavedDeletion struct {
 	// From level 4: the table had ordered categories when it was requested.
 	Ordered bool `protobuf:"varint,21,opt,name=ordered,proto3" json:"ordered,omitempty"`
 	// From level 5: set once its files have gone, and a purge has begun.
-	Erasure       *Erasure `protobuf:"bytes,700,opt,name=erasure,proto3" json:"erasure,omitempty"`
+	Erasure *Erasure `protobuf:"bytes,700,opt,name=erasure,proto3" json:"erasure,omitempty"`
+	// From level 5, once it is done: a pack may have its rows if the pack's first token is no later than this.
+	PacksThrough  uint64 `protobuf:"varint,900,opt,name=packs_through,json=packsThrough,proto3" json:"packs_through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -706,6 +708,13 @@ func (x *SavedDeletion) GetErasure() *Erasure {
 	return nil
 }
 
+func (x *SavedDeletion) GetPacksThrough() uint64 {
+	if x != nil {
+		return x.PacksThrough
+	}
+	return 0
+}
+
 var File_internal_wire_deletion_proto protoreflect.FileDescriptor
 
 const file_internal_wire_deletion_proto_rawDesc = "" +
@@ -757,7 +766,7 @@ const file_internal_wire_deletion_proto_rawDesc = "" +
 	"\x03all\x18\x01 \x03(\v2\x0f.tamp.wire.CopyR\x03all\"M\n" +
 	"\x04Copy\x12(\n" +
 	"\x05shown\x18\x01 \x01(\v2\x12.tamp.v1.TableCopyR\x05shown\x12\x1b\n" +
-	"\tlast_hold\x18\x02 \x01(\x04R\blastHold\"\x81\x03\n" +
+	"\tlast_hold\x18\x02 \x01(\x04R\blastHold\"\xa7\x03\n" +
 	"\rSavedDeletion\x12'\n" +
 	"\x05shown\x18\x01 \x01(\v2\x11.tamp.v1.DeletionR\x05shown\x12*\n" +
 	"\x06filter\x18\x02 \x01(\v2\x12.tamp.v1.RowFilterR\x06filter\x12(\n" +
@@ -769,7 +778,8 @@ const file_internal_wire_deletion_proto_rawDesc = "" +
 	"\flast_garbage\x18\a \x01(\x04R\vlastGarbage\x12\x16\n" +
 	"\x06sweeps\x18\x14 \x01(\bR\x06sweeps\x12\x18\n" +
 	"\aordered\x18\x15 \x01(\bR\aordered\x12-\n" +
-	"\aerasure\x18\xbc\x05 \x01(\v2\x12.tamp.wire.ErasureR\aerasureB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
+	"\aerasure\x18\xbc\x05 \x01(\v2\x12.tamp.wire.ErasureR\aerasure\x12$\n" +
+	"\rpacks_through\x18\x84\a \x01(\x04R\fpacksThroughB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_deletion_proto_rawDescOnce sync.Once

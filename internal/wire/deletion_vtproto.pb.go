@@ -605,6 +605,13 @@ func (m *SavedDeletion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PacksThrough != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PacksThrough))
+		i--
+		dAtA[i] = 0x38
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Erasure != nil {
 		size, err := m.Erasure.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1004,6 +1011,9 @@ func (m *SavedDeletion) SizeVT() (n int) {
 	if m.Erasure != nil {
 		l = m.Erasure.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PacksThrough != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PacksThrough))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2551,6 +2561,25 @@ func (m *SavedDeletion) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PacksThrough", wireType)
+			}
+			m.PacksThrough = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PacksThrough |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

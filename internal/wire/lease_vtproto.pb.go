@@ -51,6 +51,18 @@ func (m *RareResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Packed {
+		i--
+		if m.Packed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.ReadVersion != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ReadVersion))
 		i--
@@ -478,6 +490,9 @@ func (m *RareResult) SizeVT() (n int) {
 	if m.ReadVersion != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ReadVersion))
 	}
+	if m.Packed {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -848,6 +863,26 @@ func (m *RareResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReadVersion = &v
+		case 900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Packed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Packed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

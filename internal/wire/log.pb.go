@@ -133,6 +133,7 @@ type Command struct {
 	//	*Command_Erasure
 	//	*Command_Condemn
 	//	*Command_Collected
+	//	*Command_Packs
 	//	*Command_Reincarnate
 	//	*Command_Recovery
 	//	*Command_Salvage
@@ -438,6 +439,15 @@ func (x *Command) GetCollected() *Collected {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Collected); ok {
 			return x.Collected
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetPacks() *PackStep {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Packs); ok {
+			return x.Packs
 		}
 	}
 	return nil
@@ -781,6 +791,10 @@ type Command_Collected struct {
 	Collected *Collected `protobuf:"bytes,12,opt,name=collected,proto3,oneof"`
 }
 
+type Command_Packs struct {
+	Packs *PackStep `protobuf:"bytes,900,opt,name=packs,proto3,oneof"`
+}
+
 type Command_Reincarnate struct {
 	// From an override.
 	Reincarnate *Reincarnate `protobuf:"bytes,13,opt,name=reincarnate,proto3,oneof"`
@@ -944,6 +958,8 @@ func (*Command_Erasure) isCommand_Op() {}
 func (*Command_Condemn) isCommand_Op() {}
 
 func (*Command_Collected) isCommand_Op() {}
+
+func (*Command_Packs) isCommand_Op() {}
 
 func (*Command_Reincarnate) isCommand_Op() {}
 
@@ -1360,12 +1376,12 @@ var File_internal_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_wire_log_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/wire/log.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x1cinternal/wire/deletion.proto\x1a internal/wire/downsampling.proto\x1a\x1binternal/wire/erasure.proto\x1a\x1ainternal/wire/import.proto\x1a\x17internal/wire/job.proto\x1a\x18internal/wire/join.proto\x1a\x19internal/wire/lease.proto\x1a\x1dinternal/wire/migration.proto\x1a\x1ainternal/wire/record.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1cinternal/wire/reprieve.proto\x1a\x1binternal/wire/rewrite.proto\x1a\x1binternal/wire/salvage.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1cproto/tamp/v1/deletion.proto\x1a\x1bproto/tamp/v1/iceberg.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x18proto/tamp/v1/once.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x18proto/tamp/v1/tamp.proto\"\x80\x01\n" +
+	"\x17internal/wire/log.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x1cinternal/wire/deletion.proto\x1a internal/wire/downsampling.proto\x1a\x1binternal/wire/erasure.proto\x1a\x1ainternal/wire/import.proto\x1a\x17internal/wire/job.proto\x1a\x18internal/wire/join.proto\x1a\x19internal/wire/lease.proto\x1a\x1dinternal/wire/migration.proto\x1a\x18internal/wire/pack.proto\x1a\x1ainternal/wire/record.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1cinternal/wire/reprieve.proto\x1a\x1binternal/wire/rewrite.proto\x1a\x1binternal/wire/salvage.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1cproto/tamp/v1/deletion.proto\x1a\x1bproto/tamp/v1/iceberg.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x18proto/tamp/v1/once.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x18proto/tamp/v1/tamp.proto\"\x80\x01\n" +
 	"\x05Entry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12.\n" +
 	"\bcommands\x18\x02 \x03(\v2\x12.tamp.wire.CommandR\bcommands\x12\x15\n" +
 	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\x12\x17\n" +
-	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\"\x99\x17\n" +
+	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\"\xc7\x17\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12\x15\n" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x123\n" +
@@ -1397,7 +1413,8 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\x11downsampling_step\x18\x90\x03 \x01(\v2\x1b.tamp.wire.DownsamplingStepH\x00R\x10downsamplingStep\x123\n" +
 	"\aerasure\x18\xbc\x05 \x01(\v2\x16.tamp.wire.ErasureStepH\x00R\aerasure\x12/\n" +
 	"\acondemn\x18\xc9\x01 \x01(\v2\x12.tamp.wire.CondemnH\x00R\acondemn\x124\n" +
-	"\tcollected\x18\f \x01(\v2\x14.tamp.wire.CollectedH\x00R\tcollected\x12:\n" +
+	"\tcollected\x18\f \x01(\v2\x14.tamp.wire.CollectedH\x00R\tcollected\x12,\n" +
+	"\x05packs\x18\x84\a \x01(\v2\x13.tamp.wire.PackStepH\x00R\x05packs\x12:\n" +
 	"\vreincarnate\x18\r \x01(\v2\x16.tamp.wire.ReincarnateH\x00R\vreincarnate\x126\n" +
 	"\brecovery\x18\xf0\x01 \x01(\v2\x17.tamp.wire.RecoveryStepH\x00R\brecovery\x123\n" +
 	"\asalvage\x18\xa2\x02 \x01(\v2\x16.tamp.wire.SalvageStepH\x00R\asalvage\x123\n" +
@@ -1497,29 +1514,30 @@ var file_internal_wire_log_proto_goTypes = []any{
 	(*DownsamplingStep)(nil),           // 24: tamp.wire.DownsamplingStep
 	(*ErasureStep)(nil),                // 25: tamp.wire.ErasureStep
 	(*Condemn)(nil),                    // 26: tamp.wire.Condemn
-	(*RecoveryStep)(nil),               // 27: tamp.wire.RecoveryStep
-	(*SalvageStep)(nil),                // 28: tamp.wire.SalvageStep
-	(*EarlierStep)(nil),                // 29: tamp.wire.EarlierStep
-	(*BackupStep)(nil),                 // 30: tamp.wire.BackupStep
-	(*ChainStep)(nil),                  // 31: tamp.wire.ChainStep
-	(*MigrationStep)(nil),              // 32: tamp.wire.MigrationStep
-	(*Reprieve)(nil),                   // 33: tamp.wire.Reprieve
-	(*v1.CreateCredentialRequest)(nil), // 34: tamp.v1.CreateCredentialRequest
-	(*v1.RevokeCredentialRequest)(nil), // 35: tamp.v1.RevokeCredentialRequest
-	(*v1.Credential)(nil),              // 36: tamp.v1.Credential
-	(*v1.CreateTableRequest)(nil),      // 37: tamp.v1.CreateTableRequest
-	(*v1.AlterTableRequest)(nil),       // 38: tamp.v1.AlterTableRequest
-	(*v1.DropTableRequest)(nil),        // 39: tamp.v1.DropTableRequest
-	(*v1.CancelJobRequest)(nil),        // 40: tamp.v1.CancelJobRequest
-	(*DeleteRows)(nil),                 // 41: tamp.wire.DeleteRows
-	(*v1.CancelDeletionRequest)(nil),   // 42: tamp.v1.CancelDeletionRequest
-	(*v1.ConfigureRequest)(nil),        // 43: tamp.v1.ConfigureRequest
-	(*ClusterRecord)(nil),              // 44: tamp.wire.ClusterRecord
-	(*v1.Placement)(nil),               // 45: tamp.v1.Placement
-	(*v1.ImportRequest)(nil),           // 46: tamp.v1.ImportRequest
-	(*ReservePaths)(nil),               // 47: tamp.wire.ReservePaths
-	(*v1.ReleaseUnneededRequest)(nil),  // 48: tamp.v1.ReleaseUnneededRequest
-	(*v1.SubmitJobRequest)(nil),        // 49: tamp.v1.SubmitJobRequest
+	(*PackStep)(nil),                   // 27: tamp.wire.PackStep
+	(*RecoveryStep)(nil),               // 28: tamp.wire.RecoveryStep
+	(*SalvageStep)(nil),                // 29: tamp.wire.SalvageStep
+	(*EarlierStep)(nil),                // 30: tamp.wire.EarlierStep
+	(*BackupStep)(nil),                 // 31: tamp.wire.BackupStep
+	(*ChainStep)(nil),                  // 32: tamp.wire.ChainStep
+	(*MigrationStep)(nil),              // 33: tamp.wire.MigrationStep
+	(*Reprieve)(nil),                   // 34: tamp.wire.Reprieve
+	(*v1.CreateCredentialRequest)(nil), // 35: tamp.v1.CreateCredentialRequest
+	(*v1.RevokeCredentialRequest)(nil), // 36: tamp.v1.RevokeCredentialRequest
+	(*v1.Credential)(nil),              // 37: tamp.v1.Credential
+	(*v1.CreateTableRequest)(nil),      // 38: tamp.v1.CreateTableRequest
+	(*v1.AlterTableRequest)(nil),       // 39: tamp.v1.AlterTableRequest
+	(*v1.DropTableRequest)(nil),        // 40: tamp.v1.DropTableRequest
+	(*v1.CancelJobRequest)(nil),        // 41: tamp.v1.CancelJobRequest
+	(*DeleteRows)(nil),                 // 42: tamp.wire.DeleteRows
+	(*v1.CancelDeletionRequest)(nil),   // 43: tamp.v1.CancelDeletionRequest
+	(*v1.ConfigureRequest)(nil),        // 44: tamp.v1.ConfigureRequest
+	(*ClusterRecord)(nil),              // 45: tamp.wire.ClusterRecord
+	(*v1.Placement)(nil),               // 46: tamp.v1.Placement
+	(*v1.ImportRequest)(nil),           // 47: tamp.v1.ImportRequest
+	(*ReservePaths)(nil),               // 48: tamp.wire.ReservePaths
+	(*v1.ReleaseUnneededRequest)(nil),  // 49: tamp.v1.ReleaseUnneededRequest
+	(*v1.SubmitJobRequest)(nil),        // 50: tamp.v1.SubmitJobRequest
 }
 var file_internal_wire_log_proto_depIdxs = []int32{
 	1,  // 0: tamp.wire.Entry.commands:type_name -> tamp.wire.Command
@@ -1546,36 +1564,37 @@ var file_internal_wire_log_proto_depIdxs = []int32{
 	25, // 21: tamp.wire.Command.erasure:type_name -> tamp.wire.ErasureStep
 	26, // 22: tamp.wire.Command.condemn:type_name -> tamp.wire.Condemn
 	2,  // 23: tamp.wire.Command.collected:type_name -> tamp.wire.Collected
-	3,  // 24: tamp.wire.Command.reincarnate:type_name -> tamp.wire.Reincarnate
-	27, // 25: tamp.wire.Command.recovery:type_name -> tamp.wire.RecoveryStep
-	28, // 26: tamp.wire.Command.salvage:type_name -> tamp.wire.SalvageStep
-	29, // 27: tamp.wire.Command.earlier:type_name -> tamp.wire.EarlierStep
-	30, // 28: tamp.wire.Command.backup:type_name -> tamp.wire.BackupStep
-	4,  // 29: tamp.wire.Command.divergence:type_name -> tamp.wire.Divergence
-	31, // 30: tamp.wire.Command.chain:type_name -> tamp.wire.ChainStep
-	32, // 31: tamp.wire.Command.migration:type_name -> tamp.wire.MigrationStep
-	33, // 32: tamp.wire.Command.reprieve:type_name -> tamp.wire.Reprieve
-	34, // 33: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
-	35, // 34: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
-	36, // 35: tamp.wire.Command.copy_credential:type_name -> tamp.v1.Credential
-	37, // 36: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
-	38, // 37: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
-	39, // 38: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
-	40, // 39: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
-	41, // 40: tamp.wire.Command.delete_rows:type_name -> tamp.wire.DeleteRows
-	42, // 41: tamp.wire.Command.cancel_deletion:type_name -> tamp.v1.CancelDeletionRequest
-	43, // 42: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
-	44, // 43: tamp.wire.Command.copy_cluster:type_name -> tamp.wire.ClusterRecord
-	45, // 44: tamp.wire.Command.place:type_name -> tamp.v1.Placement
-	46, // 45: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
-	47, // 46: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
-	48, // 47: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
-	49, // 48: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	27, // 24: tamp.wire.Command.packs:type_name -> tamp.wire.PackStep
+	3,  // 25: tamp.wire.Command.reincarnate:type_name -> tamp.wire.Reincarnate
+	28, // 26: tamp.wire.Command.recovery:type_name -> tamp.wire.RecoveryStep
+	29, // 27: tamp.wire.Command.salvage:type_name -> tamp.wire.SalvageStep
+	30, // 28: tamp.wire.Command.earlier:type_name -> tamp.wire.EarlierStep
+	31, // 29: tamp.wire.Command.backup:type_name -> tamp.wire.BackupStep
+	4,  // 30: tamp.wire.Command.divergence:type_name -> tamp.wire.Divergence
+	32, // 31: tamp.wire.Command.chain:type_name -> tamp.wire.ChainStep
+	33, // 32: tamp.wire.Command.migration:type_name -> tamp.wire.MigrationStep
+	34, // 33: tamp.wire.Command.reprieve:type_name -> tamp.wire.Reprieve
+	35, // 34: tamp.wire.Command.create_credential:type_name -> tamp.v1.CreateCredentialRequest
+	36, // 35: tamp.wire.Command.revoke_credential:type_name -> tamp.v1.RevokeCredentialRequest
+	37, // 36: tamp.wire.Command.copy_credential:type_name -> tamp.v1.Credential
+	38, // 37: tamp.wire.Command.create_table:type_name -> tamp.v1.CreateTableRequest
+	39, // 38: tamp.wire.Command.alter_table:type_name -> tamp.v1.AlterTableRequest
+	40, // 39: tamp.wire.Command.drop_table:type_name -> tamp.v1.DropTableRequest
+	41, // 40: tamp.wire.Command.cancel_job:type_name -> tamp.v1.CancelJobRequest
+	42, // 41: tamp.wire.Command.delete_rows:type_name -> tamp.wire.DeleteRows
+	43, // 42: tamp.wire.Command.cancel_deletion:type_name -> tamp.v1.CancelDeletionRequest
+	44, // 43: tamp.wire.Command.configure:type_name -> tamp.v1.ConfigureRequest
+	45, // 44: tamp.wire.Command.copy_cluster:type_name -> tamp.wire.ClusterRecord
+	46, // 45: tamp.wire.Command.place:type_name -> tamp.v1.Placement
+	47, // 46: tamp.wire.Command.import:type_name -> tamp.v1.ImportRequest
+	48, // 47: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
+	49, // 48: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
+	50, // 49: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_log_proto_init() }
@@ -1593,6 +1612,7 @@ func file_internal_wire_log_proto_init() {
 	file_internal_wire_join_proto_init()
 	file_internal_wire_lease_proto_init()
 	file_internal_wire_migration_proto_init()
+	file_internal_wire_pack_proto_init()
 	file_internal_wire_record_proto_init()
 	file_internal_wire_recovery_proto_init()
 	file_internal_wire_reprieve_proto_init()
@@ -1622,6 +1642,7 @@ func file_internal_wire_log_proto_init() {
 		(*Command_Erasure)(nil),
 		(*Command_Condemn)(nil),
 		(*Command_Collected)(nil),
+		(*Command_Packs)(nil),
 		(*Command_Reincarnate)(nil),
 		(*Command_Recovery)(nil),
 		(*Command_Salvage)(nil),

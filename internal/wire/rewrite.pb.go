@@ -28,6 +28,8 @@ const (
 	RewriteKind_REWRITE_KIND_NONE   RewriteKind = 0
 	RewriteKind_REWRITE_KIND_DELETE RewriteKind = 1
 	RewriteKind_REWRITE_KIND_FOLD   RewriteKind = 2
+	// From level 5: copies packed files to objects of their own, and changes no row.
+	RewriteKind_REWRITE_KIND_UNPACK RewriteKind = 3
 )
 
 // Enum value maps for RewriteKind.
@@ -36,11 +38,13 @@ var (
 		0: "REWRITE_KIND_NONE",
 		1: "REWRITE_KIND_DELETE",
 		2: "REWRITE_KIND_FOLD",
+		3: "REWRITE_KIND_UNPACK",
 	}
 	RewriteKind_value = map[string]int32{
 		"REWRITE_KIND_NONE":   0,
 		"REWRITE_KIND_DELETE": 1,
 		"REWRITE_KIND_FOLD":   2,
+		"REWRITE_KIND_UNPACK": 3,
 	}
 )
 
@@ -206,11 +210,12 @@ const file_internal_wire_rewrite_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.tamp.wire.RewriteKindR\x04kind\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12\x16\n" +
 	"\x06window\x18\x03 \x01(\x12R\x06window\x12\x1c\n" +
-	"\tpositions\x18\x04 \x03(\x04R\tpositions*T\n" +
+	"\tpositions\x18\x04 \x03(\x04R\tpositions*m\n" +
 	"\vRewriteKind\x12\x15\n" +
 	"\x11REWRITE_KIND_NONE\x10\x00\x12\x17\n" +
 	"\x13REWRITE_KIND_DELETE\x10\x01\x12\x15\n" +
-	"\x11REWRITE_KIND_FOLD\x10\x02B+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
+	"\x11REWRITE_KIND_FOLD\x10\x02\x12\x17\n" +
+	"\x13REWRITE_KIND_UNPACK\x10\x03B+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_rewrite_proto_rawDescOnce sync.Once

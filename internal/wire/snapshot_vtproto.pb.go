@@ -436,6 +436,13 @@ func (m *TableHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PacksEndedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PacksEndedAt))
+		i--
+		dAtA[i] = 0x38
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.GuardedVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GuardedVersion))
 		i--
@@ -1574,6 +1581,9 @@ func (m *TableHeader) SizeVT() (n int) {
 	}
 	if m.GuardedVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.GuardedVersion))
+	}
+	if m.PacksEndedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PacksEndedAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3939,6 +3949,25 @@ func (m *TableHeader) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.GuardedVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PacksEndedAt", wireType)
+			}
+			m.PacksEndedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PacksEndedAt |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

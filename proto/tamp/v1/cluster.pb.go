@@ -879,6 +879,13 @@ type ShardStatus struct {
 	FailingJobs uint64 `protobuf:"varint,30,opt,name=failing_jobs,json=failingJobs,proto3" json:"failing_jobs,omitempty"`
 	// Tables that have an open deletion of rows.
 	TablesDeletingRows uint64 `protobuf:"varint,350,opt,name=tables_deleting_rows,json=tablesDeletingRows,proto3" json:"tables_deleting_rows,omitempty"`
+	// The packs of which a file has committed, and their size.
+	Packs     uint64 `protobuf:"varint,900,opt,name=packs,proto3" json:"packs,omitempty"`
+	PackBytes uint64 `protobuf:"varint,901,opt,name=pack_bytes,json=packBytes,proto3" json:"pack_bytes,omitempty"`
+	// Those of them that have no file left in any table, and wait to be deleted.
+	EmptiedPacks uint64 `protobuf:"varint,902,opt,name=emptied_packs,json=emptiedPacks,proto3" json:"emptied_packs,omitempty"`
+	// What keeps the oldest of those, if that takes an operator.
+	PacksKeptBy string `protobuf:"bytes,903,opt,name=packs_kept_by,json=packsKeptBy,proto3" json:"packs_kept_by,omitempty"`
 	// Over the last 10 s.
 	JobsPerSecond float64 `protobuf:"fixed64,31,opt,name=jobs_per_second,json=jobsPerSecond,proto3" json:"jobs_per_second,omitempty"`
 	// How fast merges made the backlog fall over the last 10 s, leaving out its resting part. Negative if it grew.
@@ -1341,6 +1348,34 @@ func (x *ShardStatus) GetTablesDeletingRows() uint64 {
 		return x.TablesDeletingRows
 	}
 	return 0
+}
+
+func (x *ShardStatus) GetPacks() uint64 {
+	if x != nil {
+		return x.Packs
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetPackBytes() uint64 {
+	if x != nil {
+		return x.PackBytes
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetEmptiedPacks() uint64 {
+	if x != nil {
+		return x.EmptiedPacks
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetPacksKeptBy() string {
+	if x != nil {
+		return x.PacksKeptBy
+	}
+	return ""
 }
 
 func (x *ShardStatus) GetJobsPerSecond() float64 {
@@ -2805,7 +2840,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x05level\x18e \x01(\rR\x05level\"4\n" +
 	"\x06Parent\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
-	"\x06backup\x18\x02 \x01(\tR\x06backup\"\xdd\x15\n" +
+	"\x06backup\x18\x02 \x01(\tR\x06backup\"\xdf\x16\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.tamp.v1.ReplicaStateR\x05state\x12\x16\n" +
@@ -2869,7 +2904,12 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"readyBytes\x12(\n" +
 	"\x05ready\x18L \x03(\v2\x12.tamp.v1.ReadyWorkR\x05ready\x12!\n" +
 	"\ffailing_jobs\x18\x1e \x01(\x04R\vfailingJobs\x121\n" +
-	"\x14tables_deleting_rows\x18\xde\x02 \x01(\x04R\x12tablesDeletingRows\x12&\n" +
+	"\x14tables_deleting_rows\x18\xde\x02 \x01(\x04R\x12tablesDeletingRows\x12\x15\n" +
+	"\x05packs\x18\x84\a \x01(\x04R\x05packs\x12\x1e\n" +
+	"\n" +
+	"pack_bytes\x18\x85\a \x01(\x04R\tpackBytes\x12$\n" +
+	"\remptied_packs\x18\x86\a \x01(\x04R\femptiedPacks\x12#\n" +
+	"\rpacks_kept_by\x18\x87\a \x01(\tR\vpacksKeptBy\x12&\n" +
 	"\x0fjobs_per_second\x18\x1f \x01(\x01R\rjobsPerSecond\x12(\n" +
 	"\x10drain_per_second\x18  \x01(\x01R\x0edrainPerSecond\x12 \n" +
 	"\vmerged_runs\x18\xcc\x03 \x01(\x04R\n" +

@@ -607,6 +607,36 @@ func (m *ShardStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.PacksKeptBy) > 0 {
+		i -= len(m.PacksKeptBy)
+		copy(dAtA[i:], m.PacksKeptBy)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PacksKeptBy)))
+		i--
+		dAtA[i] = 0x38
+		i--
+		dAtA[i] = 0xba
+	}
+	if m.EmptiedPacks != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EmptiedPacks))
+		i--
+		dAtA[i] = 0x38
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.PackBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PackBytes))
+		i--
+		dAtA[i] = 0x38
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.Packs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Packs))
+		i--
+		dAtA[i] = 0x38
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.PausedDroppedTables != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PausedDroppedTables))
 		i--
@@ -2921,6 +2951,19 @@ func (m *ShardStatus) SizeVT() (n int) {
 	}
 	if m.PausedDroppedTables != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PausedDroppedTables))
+	}
+	if m.Packs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Packs))
+	}
+	if m.PackBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PackBytes))
+	}
+	if m.EmptiedPacks != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EmptiedPacks))
+	}
+	l = len(m.PacksKeptBy)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6550,6 +6593,95 @@ func (m *ShardStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Packs", wireType)
+			}
+			m.Packs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Packs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 901:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PackBytes", wireType)
+			}
+			m.PackBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PackBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 902:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EmptiedPacks", wireType)
+			}
+			m.EmptiedPacks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EmptiedPacks |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 903:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PacksKeptBy", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PacksKeptBy = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

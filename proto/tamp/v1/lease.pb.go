@@ -1512,7 +1512,9 @@ type Verdict struct {
 	AskAgain bool `protobuf:"varint,4,opt,name=ask_again,json=askAgain,proto3" json:"ask_again,omitempty"`
 	// For the renewal of an attempt: it has taken far longer than its table's jobs do, and another worker is idle.
 	// The holder may hand it back, or go on.
-	HandBack      bool `protobuf:"varint,5,opt,name=hand_back,json=handBack,proto3" json:"hand_back,omitempty"`
+	HandBack bool `protobuf:"varint,5,opt,name=hand_back,json=handBack,proto3" json:"hand_back,omitempty"`
+	// For an invalid commit: the table does not take its packed files. Upload each as an object of its own, and commit those.
+	PacksRefused  bool `protobuf:"varint,900,opt,name=packs_refused,json=packsRefused,proto3" json:"packs_refused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1578,6 +1580,13 @@ func (x *Verdict) GetAskAgain() bool {
 func (x *Verdict) GetHandBack() bool {
 	if x != nil {
 		return x.HandBack
+	}
+	return false
+}
+
+func (x *Verdict) GetPacksRefused() bool {
+	if x != nil {
+		return x.PacksRefused
 	}
 	return false
 }
@@ -1783,13 +1792,14 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\x05cause\x18\x02 \x01(\x0e2\x15.tamp.v1.ReleaseCauseR\x05cause\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x19\n" +
 	"\bbad_path\x18\x04 \x01(\tR\abadPath\x12,\n" +
-	"\x12needs_memory_bytes\x18\x05 \x01(\x04R\x10needsMemoryBytes\"\x9f\x01\n" +
+	"\x12needs_memory_bytes\x18\x05 \x01(\x04R\x10needsMemoryBytes\"\xc5\x01\n" +
 	"\aVerdict\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.tamp.v1.VerdictKindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x1b\n" +
 	"\task_again\x18\x04 \x01(\bR\baskAgain\x12\x1b\n" +
-	"\thand_back\x18\x05 \x01(\bR\bhandBack\"\xcb\x01\n" +
+	"\thand_back\x18\x05 \x01(\bR\bhandBack\x12$\n" +
+	"\rpacks_refused\x18\x84\a \x01(\bR\fpacksRefused\"\xcb\x01\n" +
 	"\aRefusal\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.tamp.v1.RefusalCodeR\x04code\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12$\n" +

@@ -70,6 +70,59 @@ func (MergeRule) EnumDescriptor() ([]byte, []int) {
 	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{0}
 }
 
+// A pack is one object that holds small files of several ingests. Each of them is a range of its bytes.
+type Packs int32
+
+const (
+	// Every file that the table lists is a whole object.
+	Packs_PACKS_OFF Packs = 0
+	// Writers may put small files in packs. Readers and workers must read ranges.
+	Packs_PACKS_ON Packs = 1
+	// Set by Tamp: the table takes no more packed files, and its last ones are being copied out. Then packs are off.
+	Packs_PACKS_ENDING Packs = 2
+)
+
+// Enum value maps for Packs.
+var (
+	Packs_name = map[int32]string{
+		0: "PACKS_OFF",
+		1: "PACKS_ON",
+		2: "PACKS_ENDING",
+	}
+	Packs_value = map[string]int32{
+		"PACKS_OFF":    0,
+		"PACKS_ON":     1,
+		"PACKS_ENDING": 2,
+	}
+)
+
+func (x Packs) Enum() *Packs {
+	p := new(Packs)
+	*p = x
+	return p
+}
+
+func (x Packs) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Packs) Descriptor() protoreflect.EnumDescriptor {
+	return file_proto_tamp_v1_table_proto_enumTypes[1].Descriptor()
+}
+
+func (Packs) Type() protoreflect.EnumType {
+	return &file_proto_tamp_v1_table_proto_enumTypes[1]
+}
+
+func (x Packs) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Packs.Descriptor instead.
+func (Packs) EnumDescriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{1}
+}
+
 type RunState int32
 
 const (
@@ -114,11 +167,11 @@ func (x RunState) String() string {
 }
 
 func (RunState) Descriptor() protoreflect.EnumDescriptor {
-	return file_proto_tamp_v1_table_proto_enumTypes[1].Descriptor()
+	return file_proto_tamp_v1_table_proto_enumTypes[2].Descriptor()
 }
 
 func (RunState) Type() protoreflect.EnumType {
-	return &file_proto_tamp_v1_table_proto_enumTypes[1]
+	return &file_proto_tamp_v1_table_proto_enumTypes[2]
 }
 
 func (x RunState) Number() protoreflect.EnumNumber {
@@ -127,7 +180,7 @@ func (x RunState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RunState.Descriptor instead.
 func (RunState) EnumDescriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{1}
+	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{2}
 }
 
 // When a table's runs are merged. A zero field takes its default.
@@ -270,7 +323,9 @@ type TableSpec struct {
 	Downsampling *Downsampling `protobuf:"bytes,400,opt,name=downsampling,proto3" json:"downsampling,omitempty"`
 	// Set by Tamp, on every new table: it has the safe defaults. A listing whose range may start inside a window is then refused.
 	// A table of an earlier release gets this from "tamp upgrade defaults".
-	SafeDefaults  bool `protobuf:"varint,720,opt,name=safe_defaults,json=safeDefaults,proto3" json:"safe_defaults,omitempty"`
+	SafeDefaults bool `protobuf:"varint,720,opt,name=safe_defaults,json=safeDefaults,proto3" json:"safe_defaults,omitempty"`
+	// Whether small files may share objects. AlterTable changes it.
+	Packs         Packs `protobuf:"varint,900,opt,name=packs,proto3,enum=tamp.v1.Packs" json:"packs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -373,6 +428,13 @@ func (x *TableSpec) GetSafeDefaults() bool {
 		return x.SafeDefaults
 	}
 	return false
+}
+
+func (x *TableSpec) GetPacks() Packs {
+	if x != nil {
+		return x.Packs
+	}
+	return Packs_PACKS_OFF
 }
 
 type Table struct {
@@ -1475,7 +1537,7 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\x06weight\x18F \x01(\rR\x06weight\x12\x19\n" +
 	"\bpurge_ms\x18G \x01(\x04R\apurgeMs\x12*\n" +
 	"\x11max_backlog_bytes\x18H \x01(\x04R\x0fmaxBacklogBytesB\x0e\n" +
-	"\f_own_planner\"\xff\x02\n" +
+	"\f_own_planner\"\xa6\x03\n" +
 	"\tTableSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06format\x18\x02 \x01(\tR\x06format\x121\n" +
@@ -1487,7 +1549,8 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\trestoring\x18x \x01(\tR\trestoring\x12+\n" +
 	"\aiceberg\x18\xc2\x03 \x01(\v2\x10.tamp.v1.IcebergR\aiceberg\x12:\n" +
 	"\fdownsampling\x18\x90\x03 \x01(\v2\x15.tamp.v1.DownsamplingR\fdownsampling\x12$\n" +
-	"\rsafe_defaults\x18\xd0\x05 \x01(\bR\fsafeDefaults\"\xc9\v\n" +
+	"\rsafe_defaults\x18\xd0\x05 \x01(\bR\fsafeDefaults\x12%\n" +
+	"\x05packs\x18\x84\a \x01(\x0e2\x0e.tamp.v1.PacksR\x05packs\"\xc9\v\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x04spec\x18\x02 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\x18\n" +
@@ -1605,7 +1668,11 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\x03job\x18\x04 \x01(\x04R\x03job*C\n" +
 	"\tMergeRule\x12\x1a\n" +
 	"\x16MERGE_RULE_NEWEST_WINS\x10\x00\x12\x1a\n" +
-	"\x16MERGE_RULE_APPEND_ONLY\x10\x01*\x96\x01\n" +
+	"\x16MERGE_RULE_APPEND_ONLY\x10\x01*6\n" +
+	"\x05Packs\x12\r\n" +
+	"\tPACKS_OFF\x10\x00\x12\f\n" +
+	"\bPACKS_ON\x10\x01\x12\x10\n" +
+	"\fPACKS_ENDING\x10\x02*\x96\x01\n" +
 	"\bRunState\x12\x19\n" +
 	"\x15RUN_STATE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eRUN_STATE_FREE\x10\x01\x12\x12\n" +
@@ -1626,45 +1693,47 @@ func file_proto_tamp_v1_table_proto_rawDescGZIP() []byte {
 	return file_proto_tamp_v1_table_proto_rawDescData
 }
 
-var file_proto_tamp_v1_table_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_proto_tamp_v1_table_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_proto_tamp_v1_table_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_proto_tamp_v1_table_proto_goTypes = []any{
 	(MergeRule)(0),           // 0: tamp.v1.MergeRule
-	(RunState)(0),            // 1: tamp.v1.RunState
-	(*Policy)(nil),           // 2: tamp.v1.Policy
-	(*TableSpec)(nil),        // 3: tamp.v1.TableSpec
-	(*Table)(nil),            // 4: tamp.v1.Table
-	(*Retention)(nil),        // 5: tamp.v1.Retention
-	(*Sequence)(nil),         // 6: tamp.v1.Sequence
-	(*Cells)(nil),            // 7: tamp.v1.Cells
-	(*File)(nil),             // 8: tamp.v1.File
-	(*Run)(nil),              // 9: tamp.v1.Run
-	(*Sketch)(nil),           // 10: tamp.v1.Sketch
-	(*CellSketch)(nil),       // 11: tamp.v1.CellSketch
-	(*RunSketch)(nil),        // 12: tamp.v1.RunSketch
-	(*Iceberg)(nil),          // 13: tamp.v1.Iceberg
-	(*Downsampling)(nil),     // 14: tamp.v1.Downsampling
-	(*Joining)(nil),          // 15: tamp.v1.Joining
-	(*DownsamplingLeft)(nil), // 16: tamp.v1.DownsamplingLeft
+	(Packs)(0),               // 1: tamp.v1.Packs
+	(RunState)(0),            // 2: tamp.v1.RunState
+	(*Policy)(nil),           // 3: tamp.v1.Policy
+	(*TableSpec)(nil),        // 4: tamp.v1.TableSpec
+	(*Table)(nil),            // 5: tamp.v1.Table
+	(*Retention)(nil),        // 6: tamp.v1.Retention
+	(*Sequence)(nil),         // 7: tamp.v1.Sequence
+	(*Cells)(nil),            // 8: tamp.v1.Cells
+	(*File)(nil),             // 9: tamp.v1.File
+	(*Run)(nil),              // 10: tamp.v1.Run
+	(*Sketch)(nil),           // 11: tamp.v1.Sketch
+	(*CellSketch)(nil),       // 12: tamp.v1.CellSketch
+	(*RunSketch)(nil),        // 13: tamp.v1.RunSketch
+	(*Iceberg)(nil),          // 14: tamp.v1.Iceberg
+	(*Downsampling)(nil),     // 15: tamp.v1.Downsampling
+	(*Joining)(nil),          // 16: tamp.v1.Joining
+	(*DownsamplingLeft)(nil), // 17: tamp.v1.DownsamplingLeft
 }
 var file_proto_tamp_v1_table_proto_depIdxs = []int32{
 	0,  // 0: tamp.v1.TableSpec.merge_rule:type_name -> tamp.v1.MergeRule
-	2,  // 1: tamp.v1.TableSpec.policy:type_name -> tamp.v1.Policy
-	13, // 2: tamp.v1.TableSpec.iceberg:type_name -> tamp.v1.Iceberg
-	14, // 3: tamp.v1.TableSpec.downsampling:type_name -> tamp.v1.Downsampling
-	3,  // 4: tamp.v1.Table.spec:type_name -> tamp.v1.TableSpec
-	5,  // 5: tamp.v1.Table.retention:type_name -> tamp.v1.Retention
-	15, // 6: tamp.v1.Table.joining:type_name -> tamp.v1.Joining
-	16, // 7: tamp.v1.Table.downsampling_left:type_name -> tamp.v1.DownsamplingLeft
-	8,  // 8: tamp.v1.Run.files:type_name -> tamp.v1.File
-	11, // 9: tamp.v1.Sketch.cells:type_name -> tamp.v1.CellSketch
-	12, // 10: tamp.v1.CellSketch.runs:type_name -> tamp.v1.RunSketch
-	1,  // 11: tamp.v1.RunSketch.state:type_name -> tamp.v1.RunState
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	3,  // 1: tamp.v1.TableSpec.policy:type_name -> tamp.v1.Policy
+	14, // 2: tamp.v1.TableSpec.iceberg:type_name -> tamp.v1.Iceberg
+	15, // 3: tamp.v1.TableSpec.downsampling:type_name -> tamp.v1.Downsampling
+	1,  // 4: tamp.v1.TableSpec.packs:type_name -> tamp.v1.Packs
+	4,  // 5: tamp.v1.Table.spec:type_name -> tamp.v1.TableSpec
+	6,  // 6: tamp.v1.Table.retention:type_name -> tamp.v1.Retention
+	16, // 7: tamp.v1.Table.joining:type_name -> tamp.v1.Joining
+	17, // 8: tamp.v1.Table.downsampling_left:type_name -> tamp.v1.DownsamplingLeft
+	9,  // 9: tamp.v1.Run.files:type_name -> tamp.v1.File
+	12, // 10: tamp.v1.Sketch.cells:type_name -> tamp.v1.CellSketch
+	13, // 11: tamp.v1.CellSketch.runs:type_name -> tamp.v1.RunSketch
+	2,  // 12: tamp.v1.RunSketch.state:type_name -> tamp.v1.RunState
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_table_proto_init() }
@@ -1683,7 +1752,7 @@ func file_proto_tamp_v1_table_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_tamp_v1_table_proto_rawDesc), len(file_proto_tamp_v1_table_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -138,6 +138,13 @@ func (m *TableSpec) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Packs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Packs))
+		i--
+		dAtA[i] = 0x38
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.SafeDefaults {
 		i--
 		if m.SafeDefaults {
@@ -1236,6 +1243,9 @@ func (m *TableSpec) SizeVT() (n int) {
 	if m.SafeDefaults {
 		n += 3
 	}
+	if m.Packs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Packs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2180,6 +2190,25 @@ func (m *TableSpec) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SafeDefaults = bool(v != 0)
+		case 900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Packs", wireType)
+			}
+			m.Packs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Packs |= Packs(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

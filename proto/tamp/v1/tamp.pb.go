@@ -607,7 +607,9 @@ type ListFilesRequest struct {
 	// in a newest-wins table stale ones, so the reader must apply it to the rows too.
 	Filter *Predicate `protobuf:"bytes,400,opt,name=filter,proto3" json:"filter,omitempty"`
 	// In place of filter, the same as text: host = 'a' AND time >= '2026-01-31T10:00:00Z'.
-	Where         string `protobuf:"bytes,401,opt,name=where,proto3" json:"where,omitempty"`
+	Where string `protobuf:"bytes,401,opt,name=where,proto3" json:"where,omitempty"`
+	// The caller knows that a path may name a range of a pack. Without this, a table that has packs is not listed.
+	ReadsPacks    bool `protobuf:"varint,900,opt,name=reads_packs,json=readsPacks,proto3" json:"reads_packs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -759,6 +761,13 @@ func (x *ListFilesRequest) GetWhere() string {
 		return x.Where
 	}
 	return ""
+}
+
+func (x *ListFilesRequest) GetReadsPacks() bool {
+	if x != nil {
+		return x.ReadsPacks
+	}
+	return false
 }
 
 // Part of a listing. Runs come whole, by partition, then window, then oldest first.
@@ -1221,7 +1230,9 @@ type AlterTableRequest struct {
 	// Lets the deletions of rows that a recovery has paused go on. It needs the id and the revision.
 	ResumeDeletions bool `protobuf:"varint,350,opt,name=resume_deletions,json=resumeDeletions,proto3" json:"resume_deletions,omitempty"`
 	// Gives the table TableSpec.safe_defaults. That cannot be undone.
-	SafeDefaults  bool `protobuf:"varint,720,opt,name=safe_defaults,json=safeDefaults,proto3" json:"safe_defaults,omitempty"`
+	SafeDefaults bool `protobuf:"varint,720,opt,name=safe_defaults,json=safeDefaults,proto3" json:"safe_defaults,omitempty"`
+	// Turns packs on, or begins to end them.
+	Packs         *bool `protobuf:"varint,900,opt,name=packs,proto3,oneof" json:"packs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1399,6 +1410,13 @@ func (x *AlterTableRequest) GetResumeDeletions() bool {
 func (x *AlterTableRequest) GetSafeDefaults() bool {
 	if x != nil {
 		return x.SafeDefaults
+	}
+	return false
+}
+
+func (x *AlterTableRequest) GetPacks() bool {
+	if x != nil && x.Packs != nil {
+		return *x.Packs
 	}
 	return false
 }
@@ -2607,7 +2625,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x05calls\x18\x01 \x03(\v2\r.tamp.v1.CallR\x05calls\x12\x18\n" +
 	"\apartial\x18\x02 \x01(\bR\apartial\":\n" +
 	"\rBatchResponse\x12)\n" +
-	"\aanswers\x18\x01 \x03(\v2\x0f.tamp.v1.AnswerR\aanswers\"\xd0\x04\n" +
+	"\aanswers\x18\x01 \x03(\v2\x0f.tamp.v1.AnswerR\aanswers\"\xf2\x04\n" +
 	"\x10ListFilesRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12!\n" +
 	"\tpartition\x18\x02 \x01(\tH\x00R\tpartition\x88\x01\x01\x12\"\n" +
@@ -2630,7 +2648,9 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\ffilters_rows\x18\xac\x02 \x01(\bR\vfiltersRows\x12&\n" +
 	"\x0ecopies_joining\x18\xad\x02 \x01(\bR\rcopiesJoining\x12+\n" +
 	"\x06filter\x18\x90\x03 \x01(\v2\x12.tamp.v1.PredicateR\x06filter\x12\x15\n" +
-	"\x05where\x18\x91\x03 \x01(\tR\x05whereB\f\n" +
+	"\x05where\x18\x91\x03 \x01(\tR\x05where\x12 \n" +
+	"\vreads_packs\x18\x84\a \x01(\bR\n" +
+	"readsPacksB\f\n" +
 	"\n" +
 	"_partitionB\r\n" +
 	"\v_min_windowB\r\n" +
@@ -2676,7 +2696,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"dropped_id\x18\x02 \x01(\x04H\x00R\tdroppedId\x88\x01\x01\x12\x1f\n" +
 	"\vimport_name\x18\x03 \x01(\tR\n" +
 	"importNameB\r\n" +
-	"\v_dropped_id\"\x98\a\n" +
+	"\v_dropped_id\"\xbe\a\n" +
 	"\x11AlterTableRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12'\n" +
 	"\x06policy\x18\x02 \x01(\v2\x0f.tamp.v1.PolicyR\x06policy\x12*\n" +
@@ -2699,11 +2719,13 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\ajoining\x18\xac\x02 \x01(\v2\x10.tamp.v1.JoiningR\ajoining\x12:\n" +
 	"\fdownsampling\x18\x90\x03 \x01(\v2\x15.tamp.v1.DownsamplingR\fdownsampling\x12*\n" +
 	"\x10resume_deletions\x18\xde\x02 \x01(\bR\x0fresumeDeletions\x12$\n" +
-	"\rsafe_defaults\x18\xd0\x05 \x01(\bR\fsafeDefaultsB\x11\n" +
+	"\rsafe_defaults\x18\xd0\x05 \x01(\bR\fsafeDefaults\x12\x1a\n" +
+	"\x05packs\x18\x84\a \x01(\bH\x04R\x05packs\x88\x01\x01B\x11\n" +
 	"\x0f_merging_pausedB\x12\n" +
 	"\x10_deleting_pausedB\x12\n" +
 	"\x10_checked_versionB\v\n" +
-	"\t_exportedJ\x04\b\r\x10\x0e\"p\n" +
+	"\t_exportedB\b\n" +
+	"\x06_packsJ\x04\b\r\x10\x0e\"p\n" +
 	"\vFileRemoval\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12\x17\n" +

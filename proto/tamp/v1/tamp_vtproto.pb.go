@@ -577,6 +577,18 @@ func (m *ListFilesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReadsPacks {
+		i--
+		if m.ReadsPacks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.Where) > 0 {
 		i -= len(m.Where)
 		copy(dAtA[i:], m.Where)
@@ -1143,6 +1155,18 @@ func (m *AlterTableRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Packs != nil {
+		i--
+		if *m.Packs {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.SafeDefaults {
 		i--
@@ -2765,6 +2789,9 @@ func (m *ListFilesRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ReadsPacks {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3001,6 +3028,9 @@ func (m *AlterTableRequest) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.SafeDefaults {
+		n += 3
+	}
+	if m.Packs != nil {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -4957,6 +4987,26 @@ func (m *ListFilesRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Where = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadsPacks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReadsPacks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6616,6 +6666,27 @@ func (m *AlterTableRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SafeDefaults = bool(v != 0)
+		case 900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Packs", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Packs = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
