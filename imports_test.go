@@ -55,7 +55,7 @@ var core = map[string][]string{
 	"internal/core/door":         {"internal/core/prefetch", "internal/core/rules", "internal/core/pace", "internal/core/catalog", "internal/core/histogram", "internal/core/recovery"},
 }
 
-var messages = []string{"proto/tamp/v1", "internal/wire", "internal/core/timing", "internal/memo"}
+var messages = []string{"proto/tamp/v1", "internal/wire", "internal/core/timing", "internal/memo", "internal/packname"}
 
 func under(importPath string, roots ...string) bool {
 	return slices.ContainsFunc(roots, func(root string) bool { return importPath == root || strings.HasPrefix(importPath, root+"/") })

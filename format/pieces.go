@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 
+	"github.com/quarrystone/tamp/internal/packname"
 	"github.com/quarrystone/tamp/worker"
 )
 
@@ -38,7 +39,7 @@ type piece struct {
 
 func getInPieces(ctx context.Context, store worker.Store, path string, offset, length int64, width int) (io.ReadCloser, error) {
 	if width < 2 || length < 2*pieceBytes {
-		return store.Get(ctx, path, offset, length)
+		return packname.Get(ctx, store, path, offset, length)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	first, err := store.Get(ctx, path, offset, pieceBytes)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"sync"
 
+	"github.com/quarrystone/tamp/internal/packname"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
@@ -56,6 +57,9 @@ func (r *readAhead) Get(ctx context.Context, path string, offset, length int64) 
 	return getInPieces(ctx, r.Store, path, offset, length, r.width)
 }
 
+// GetsPackedFiles keeps their paths as they are, since the fetches go by those.
+func (*readAhead) GetsPackedFiles() {}
+
 // Checksum implements [worker.Checksummer], which the embedded interface would hide.
 func (r *readAhead) Checksum(ctx context.Context, path string) (hash.Hash, []byte, error) {
 	if store, ok := r.Store.(worker.Checksummer); ok {
@@ -87,7 +91,7 @@ func (r *readAhead) advance(ctx context.Context, path string) func() []byte {
 
 func (r *readAhead) fetch(ctx context.Context, file *tampv1.File) func() []byte {
 	return begin(func() []byte {
-		body, err := r.Store.Get(ctx, file.Path, 0, int64(file.Bytes))
+		body, err := packname.Get(ctx, r.Store, file.Path, 0, int64(file.Bytes))
 		if err != nil {
 			return nil
 		}

@@ -18,6 +18,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/zeebo/xxh3"
+
+	"github.com/quarrystone/tamp/internal/packname"
 )
 
 // Every body carries a checksum, so that the server refuses one that was damaged on the way. Nothing else
@@ -131,6 +133,10 @@ var algorithms = []struct {
 // Checksum returns what the store says that all of an object's bytes sum to: a new hash, and the sum that it must give.
 // The hash is nil if the store vouches for none. An ETag does not count, since it is not always an MD5 of the bytes.
 func (s *Store) Checksum(ctx context.Context, path string) (hash.Hash, []byte, error) {
+	if packname.IsPacked(path) {
+		_, err := s.Stat(ctx, path)
+		return nil, nil, err // The store's checksum is of the whole pack.
+	}
 	header, size, err := s.head(ctx, call{path: path}, checksumMode)
 	if err != nil {
 		return nil, nil, err

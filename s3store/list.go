@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+
+	"github.com/quarrystone/tamp/internal/packname"
 )
 
 // PageSize is the most objects that one request lists or deletes.
@@ -18,8 +20,12 @@ type Entry struct {
 	Bytes int64  `xml:"Size"`
 }
 
-// Stat returns an object's size.
+// Stat returns an object's size. For a packed file's path, it returns how many of that file's bytes the pack has.
 func (s *Store) Stat(ctx context.Context, path string) (size int64, err error) {
+	if r, packed := packname.Locate(path); packed {
+		size, err = s.Stat(ctx, r.Object)
+		return r.SizeIn(size), err
+	}
 	_, size, err = s.head(ctx, call{path: path}, nil)
 	return size, err
 }

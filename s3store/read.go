@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/quarrystone/tamp/internal/packname"
 )
 
 const (
@@ -20,12 +22,17 @@ const (
 
 // Get implements worker.Store. Errors come from Read, which sends the request. A range takes one request, however
 // long it is. If that breaks off or stalls, another goes on from the same byte.
+//
+// The path may be a packed file's. The offset then counts from that file's start, and the read ends with the file.
 func (s *Store) Get(ctx context.Context, path string, offset, length int64) (io.ReadCloser, error) {
 	if offset < 0 || length < 0 {
 		return nil, fmt.Errorf("reading %s: there is no range of %d bytes at offset %d", path, length, offset)
 	}
 	if err := checkPath(path); err != nil {
 		return nil, err
+	}
+	if r, packed := packname.Locate(path); packed {
+		return r.Get(ctx, s, offset, length)
 	}
 	return &rangeReader{store: s, ctx: ctx, path: path, offset: offset, left: length}, nil
 }

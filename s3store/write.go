@@ -11,6 +11,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 
 	"github.com/quarrystone/tamp/internal/hedge"
+	"github.com/quarrystone/tamp/internal/packname"
 )
 
 const (
@@ -58,6 +59,9 @@ func (s *Store) put(ctx context.Context, path string, size int64, plan partPlan,
 	if err := checkPath(path); err != nil {
 		return err
 	}
+	if packname.IsPacked(path) {
+		return fmt.Errorf("writing %s: the path names a range of a pack, and no reader would look for an object there", path)
+	}
 	if size < 0 {
 		return fmt.Errorf("writing %s: no object has %d bytes", path, size)
 	}
@@ -100,7 +104,7 @@ func (s *Store) Copy(ctx context.Context, from, to string, size int64) error {
 	if err := errors.Join(checkPath(from), checkPath(to)); err != nil {
 		return err
 	}
-	byServer := size <= maxCopyBytes
+	byServer := size <= maxCopyBytes && !packname.IsPacked(from)
 	if byServer {
 		header := http.Header{copySourceHeader: {s3utils.EncodePath("/" + s.bucket + "/" + from)}}
 		maps.Copy(header, s.encryption)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/freshname"
+	"github.com/quarrystone/tamp/internal/packname"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -107,7 +108,7 @@ func (t *Task) scopeOutage(ctx context.Context, outage *StoreDownError) error {
 }
 
 func (t *Task) readByte(ctx context.Context, path string, offset int64) (byte, error) {
-	body, err := t.store.Get(ctx, path, offset, 1)
+	body, err := packname.Get(ctx, t.store, path, offset, 1)
 	if err != nil {
 		return 0, err
 	}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/quarrystone/tamp/internal/freshname"
+	"github.com/quarrystone/tamp/internal/packname"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -73,7 +74,7 @@ func (t *Task) OpenRange(ctx context.Context, file *tampv1.File, offset, length 
 		return nil, errNoStore
 	}
 	var err error
-	if in.body, err = t.store.Get(ctx, in.path, offset, length); err != nil {
+	if in.body, err = packname.Get(ctx, t.store, in.path, offset, length); err != nil {
 		return nil, in.blame(err)
 	}
 	return in, nil
