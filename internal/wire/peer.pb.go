@@ -45,7 +45,9 @@ type Forward struct {
 	// Set while the door's member is using its reserve of memory or disk.
 	Shortage *Shortage `protobuf:"bytes,90,opt,name=shortage,proto3" json:"shortage,omitempty"`
 	// For each format, the longest usual job among the door's offers. Only some Forwards repeat them.
-	UsualJobs     []*UsualJob `protobuf:"bytes,70,rep,name=usual_jobs,json=usualJobs,proto3" json:"usual_jobs,omitempty"`
+	UsualJobs []*UsualJob `protobuf:"bytes,70,rep,name=usual_jobs,json=usualJobs,proto3" json:"usual_jobs,omitempty"`
+	// The workers that are connected to the door. Only some Forwards repeat them.
+	WorkerKinds   []*WorkerKind `protobuf:"bytes,71,rep,name=worker_kinds,json=workerKinds,proto3" json:"worker_kinds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -164,6 +166,74 @@ func (x *Forward) GetUsualJobs() []*UsualJob {
 	return nil
 }
 
+func (x *Forward) GetWorkerKinds() []*WorkerKind {
+	if x != nil {
+		return x.WorkerKinds
+	}
+	return nil
+}
+
+type WorkerKind struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Format string                 `protobuf:"bytes,1,opt,name=format,proto3" json:"format,omitempty"`
+	// The prefix of the tables that it takes.
+	Tables        string `protobuf:"bytes,2,opt,name=tables,proto3" json:"tables,omitempty"`
+	Build         string `protobuf:"bytes,3,opt,name=build,proto3" json:"build,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WorkerKind) Reset() {
+	*x = WorkerKind{}
+	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WorkerKind) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WorkerKind) ProtoMessage() {}
+
+func (x *WorkerKind) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WorkerKind.ProtoReflect.Descriptor instead.
+func (*WorkerKind) Descriptor() ([]byte, []int) {
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *WorkerKind) GetFormat() string {
+	if x != nil {
+		return x.Format
+	}
+	return ""
+}
+
+func (x *WorkerKind) GetTables() string {
+	if x != nil {
+		return x.Tables
+	}
+	return ""
+}
+
+func (x *WorkerKind) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
 // How long the job in a busy slot of a format usually takes. A shard may have run too few to know.
 type UsualJob struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -175,7 +245,7 @@ type UsualJob struct {
 
 func (x *UsualJob) Reset() {
 	*x = UsualJob{}
-	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	mi := &file_internal_wire_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -187,7 +257,7 @@ func (x *UsualJob) String() string {
 func (*UsualJob) ProtoMessage() {}
 
 func (x *UsualJob) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[1]
+	mi := &file_internal_wire_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -200,7 +270,7 @@ func (x *UsualJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsualJob.ProtoReflect.Descriptor instead.
 func (*UsualJob) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *UsualJob) GetFormat() string {
@@ -230,7 +300,7 @@ type Shortage struct {
 
 func (x *Shortage) Reset() {
 	*x = Shortage{}
-	mi := &file_internal_wire_peer_proto_msgTypes[2]
+	mi := &file_internal_wire_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -242,7 +312,7 @@ func (x *Shortage) String() string {
 func (*Shortage) ProtoMessage() {}
 
 func (x *Shortage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[2]
+	mi := &file_internal_wire_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -255,7 +325,7 @@ func (x *Shortage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shortage.ProtoReflect.Descriptor instead.
 func (*Shortage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Shortage) GetReason() string {
@@ -303,7 +373,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_wire_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -315,7 +385,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[3]
+	mi := &file_internal_wire_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -328,7 +398,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Report) GetShard() uint32 {
@@ -449,7 +519,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_wire_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +531,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[4]
+	mi := &file_internal_wire_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +544,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Offer) GetFormat() string {
@@ -590,7 +660,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_wire_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +672,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_peer_proto_msgTypes[5]
+	mi := &file_internal_wire_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +685,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_wire_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Outcome) GetId() uint64 {
@@ -804,7 +874,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x1binternal/wire/erasure.proto\x1a\x17internal/wire/log.proto\x1a\x1ainternal/wire/record.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1binternal/wire/salvage.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1cproto/tamp/v1/deletion.proto\x1a\x1bproto/tamp/v1/iceberg.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x19proto/tamp/v1/table.proto\"\xf7\x02\n" +
+	"\x18internal/wire/peer.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x1binternal/wire/erasure.proto\x1a\x17internal/wire/log.proto\x1a\x1ainternal/wire/record.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1binternal/wire/salvage.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1cproto/tamp/v1/deletion.proto\x1a\x1bproto/tamp/v1/iceberg.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x19proto/tamp/v1/table.proto\"\xb1\x03\n" +
 	"\aForward\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04door\x18\x02 \x01(\x06R\x04door\x12\x17\n" +
@@ -819,7 +889,13 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\recho_delay_ms\x18\b \x01(\rR\vechoDelayMs\x12/\n" +
 	"\bshortage\x18Z \x01(\v2\x13.tamp.wire.ShortageR\bshortage\x122\n" +
 	"\n" +
-	"usual_jobs\x18F \x03(\v2\x13.tamp.wire.UsualJobR\tusualJobs\"D\n" +
+	"usual_jobs\x18F \x03(\v2\x13.tamp.wire.UsualJobR\tusualJobs\x128\n" +
+	"\fworker_kinds\x18G \x03(\v2\x15.tamp.wire.WorkerKindR\vworkerKinds\"R\n" +
+	"\n" +
+	"WorkerKind\x12\x16\n" +
+	"\x06format\x18\x01 \x01(\tR\x06format\x12\x16\n" +
+	"\x06tables\x18\x02 \x01(\tR\x06tables\x12\x14\n" +
+	"\x05build\x18\x03 \x01(\tR\x05build\"D\n" +
 	"\bUsualJob\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12 \n" +
 	"\vnanoseconds\x18\x02 \x01(\x03R\vnanoseconds\"N\n" +
@@ -900,58 +976,60 @@ func file_internal_wire_peer_proto_rawDescGZIP() []byte {
 	return file_internal_wire_peer_proto_rawDescData
 }
 
-var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_wire_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_wire_peer_proto_goTypes = []any{
 	(*Forward)(nil),        // 0: tamp.wire.Forward
-	(*UsualJob)(nil),       // 1: tamp.wire.UsualJob
-	(*Shortage)(nil),       // 2: tamp.wire.Shortage
-	(*Report)(nil),         // 3: tamp.wire.Report
-	(*Offer)(nil),          // 4: tamp.wire.Offer
-	(*Outcome)(nil),        // 5: tamp.wire.Outcome
-	(*Command)(nil),        // 6: tamp.wire.Command
-	(*v1.Lease)(nil),       // 7: tamp.v1.Lease
-	(*v1.Verdict)(nil),     // 8: tamp.v1.Verdict
-	(*v1.Refusal)(nil),     // 9: tamp.v1.Refusal
-	(*v1.Table)(nil),       // 10: tamp.v1.Table
-	(*v1.Edition)(nil),     // 11: tamp.v1.Edition
-	(*v1.Credential)(nil),  // 12: tamp.v1.Credential
-	(*ClusterRecord)(nil),  // 13: tamp.wire.ClusterRecord
-	(*v1.Placement)(nil),   // 14: tamp.v1.Placement
-	(*v1.Deletion)(nil),    // 15: tamp.v1.Deletion
-	(*ErasureOutcome)(nil), // 16: tamp.wire.ErasureOutcome
-	(*BackupHold)(nil),     // 17: tamp.wire.BackupHold
-	(*Chain)(nil),          // 18: tamp.wire.Chain
-	(*Recovery)(nil),       // 19: tamp.wire.Recovery
-	(*SalvageAnswer)(nil),  // 20: tamp.wire.SalvageAnswer
-	(*Earlier)(nil),        // 21: tamp.wire.Earlier
+	(*WorkerKind)(nil),     // 1: tamp.wire.WorkerKind
+	(*UsualJob)(nil),       // 2: tamp.wire.UsualJob
+	(*Shortage)(nil),       // 3: tamp.wire.Shortage
+	(*Report)(nil),         // 4: tamp.wire.Report
+	(*Offer)(nil),          // 5: tamp.wire.Offer
+	(*Outcome)(nil),        // 6: tamp.wire.Outcome
+	(*Command)(nil),        // 7: tamp.wire.Command
+	(*v1.Lease)(nil),       // 8: tamp.v1.Lease
+	(*v1.Verdict)(nil),     // 9: tamp.v1.Verdict
+	(*v1.Refusal)(nil),     // 10: tamp.v1.Refusal
+	(*v1.Table)(nil),       // 11: tamp.v1.Table
+	(*v1.Edition)(nil),     // 12: tamp.v1.Edition
+	(*v1.Credential)(nil),  // 13: tamp.v1.Credential
+	(*ClusterRecord)(nil),  // 14: tamp.wire.ClusterRecord
+	(*v1.Placement)(nil),   // 15: tamp.v1.Placement
+	(*v1.Deletion)(nil),    // 16: tamp.v1.Deletion
+	(*ErasureOutcome)(nil), // 17: tamp.wire.ErasureOutcome
+	(*BackupHold)(nil),     // 18: tamp.wire.BackupHold
+	(*Chain)(nil),          // 19: tamp.wire.Chain
+	(*Recovery)(nil),       // 20: tamp.wire.Recovery
+	(*SalvageAnswer)(nil),  // 21: tamp.wire.SalvageAnswer
+	(*Earlier)(nil),        // 22: tamp.wire.Earlier
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
-	6,  // 0: tamp.wire.Forward.commands:type_name -> tamp.wire.Command
-	2,  // 1: tamp.wire.Forward.shortage:type_name -> tamp.wire.Shortage
-	1,  // 2: tamp.wire.Forward.usual_jobs:type_name -> tamp.wire.UsualJob
-	5,  // 3: tamp.wire.Report.outcomes:type_name -> tamp.wire.Outcome
-	4,  // 4: tamp.wire.Report.offers:type_name -> tamp.wire.Offer
-	7,  // 5: tamp.wire.Outcome.lease:type_name -> tamp.v1.Lease
-	8,  // 6: tamp.wire.Outcome.verdict:type_name -> tamp.v1.Verdict
-	9,  // 7: tamp.wire.Outcome.refusal:type_name -> tamp.v1.Refusal
-	10, // 8: tamp.wire.Outcome.table:type_name -> tamp.v1.Table
-	11, // 9: tamp.wire.Outcome.edition:type_name -> tamp.v1.Edition
-	12, // 10: tamp.wire.Outcome.credential:type_name -> tamp.v1.Credential
-	13, // 11: tamp.wire.Outcome.cluster:type_name -> tamp.wire.ClusterRecord
-	14, // 12: tamp.wire.Outcome.placement:type_name -> tamp.v1.Placement
-	15, // 13: tamp.wire.Outcome.deletion:type_name -> tamp.v1.Deletion
-	16, // 14: tamp.wire.Outcome.erasure:type_name -> tamp.wire.ErasureOutcome
-	17, // 15: tamp.wire.Outcome.backup:type_name -> tamp.wire.BackupHold
-	17, // 16: tamp.wire.Outcome.tags:type_name -> tamp.wire.BackupHold
-	18, // 17: tamp.wire.Outcome.chain:type_name -> tamp.wire.Chain
-	19, // 18: tamp.wire.Outcome.recovery:type_name -> tamp.wire.Recovery
-	20, // 19: tamp.wire.Outcome.salvage:type_name -> tamp.wire.SalvageAnswer
-	21, // 20: tamp.wire.Outcome.earlier:type_name -> tamp.wire.Earlier
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	7,  // 0: tamp.wire.Forward.commands:type_name -> tamp.wire.Command
+	3,  // 1: tamp.wire.Forward.shortage:type_name -> tamp.wire.Shortage
+	2,  // 2: tamp.wire.Forward.usual_jobs:type_name -> tamp.wire.UsualJob
+	1,  // 3: tamp.wire.Forward.worker_kinds:type_name -> tamp.wire.WorkerKind
+	6,  // 4: tamp.wire.Report.outcomes:type_name -> tamp.wire.Outcome
+	5,  // 5: tamp.wire.Report.offers:type_name -> tamp.wire.Offer
+	8,  // 6: tamp.wire.Outcome.lease:type_name -> tamp.v1.Lease
+	9,  // 7: tamp.wire.Outcome.verdict:type_name -> tamp.v1.Verdict
+	10, // 8: tamp.wire.Outcome.refusal:type_name -> tamp.v1.Refusal
+	11, // 9: tamp.wire.Outcome.table:type_name -> tamp.v1.Table
+	12, // 10: tamp.wire.Outcome.edition:type_name -> tamp.v1.Edition
+	13, // 11: tamp.wire.Outcome.credential:type_name -> tamp.v1.Credential
+	14, // 12: tamp.wire.Outcome.cluster:type_name -> tamp.wire.ClusterRecord
+	15, // 13: tamp.wire.Outcome.placement:type_name -> tamp.v1.Placement
+	16, // 14: tamp.wire.Outcome.deletion:type_name -> tamp.v1.Deletion
+	17, // 15: tamp.wire.Outcome.erasure:type_name -> tamp.wire.ErasureOutcome
+	18, // 16: tamp.wire.Outcome.backup:type_name -> tamp.wire.BackupHold
+	18, // 17: tamp.wire.Outcome.tags:type_name -> tamp.wire.BackupHold
+	19, // 18: tamp.wire.Outcome.chain:type_name -> tamp.wire.Chain
+	20, // 19: tamp.wire.Outcome.recovery:type_name -> tamp.wire.Recovery
+	21, // 20: tamp.wire.Outcome.salvage:type_name -> tamp.wire.SalvageAnswer
+	22, // 21: tamp.wire.Outcome.earlier:type_name -> tamp.wire.Earlier
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }
@@ -972,7 +1050,7 @@ func file_internal_wire_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_peer_proto_rawDesc), len(file_internal_wire_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -113,6 +113,8 @@ const (
 	FindingKind_FINDING_KIND_DELETING_ROWS FindingKind = 14
 	// Old files wait to be downsampled.
 	FindingKind_FINDING_KIND_DOWNSAMPLING FindingKind = 40
+	// A cell is above its target of runs.
+	FindingKind_FINDING_KIND_DEEP FindingKind = 50
 )
 
 // Enum value maps for FindingKind.
@@ -135,6 +137,7 @@ var (
 		30: "FINDING_KIND_JOINING",
 		14: "FINDING_KIND_DELETING_ROWS",
 		40: "FINDING_KIND_DOWNSAMPLING",
+		50: "FINDING_KIND_DEEP",
 	}
 	FindingKind_value = map[string]int32{
 		"FINDING_KIND_UNSPECIFIED":      0,
@@ -154,6 +157,7 @@ var (
 		"FINDING_KIND_JOINING":          30,
 		"FINDING_KIND_DELETING_ROWS":    14,
 		"FINDING_KIND_DOWNSAMPLING":     40,
+		"FINDING_KIND_DEEP":             50,
 	}
 )
 
@@ -875,6 +879,12 @@ type ShardStatus struct {
 	ReadyBytes uint64 `protobuf:"varint,75,opt,name=ready_bytes,json=readyBytes,proto3" json:"ready_bytes,omitempty"`
 	// The same for each format that has any.
 	Ready []*ReadyWork `protobuf:"bytes,76,rep,name=ready,proto3" json:"ready,omitempty"`
+	// Only the leader knows these four. They count the DeepCells, and the waiting runs of the deepest, of which a cluster's total has the most.
+	DeepCells       uint64 `protobuf:"varint,800,opt,name=deep_cells,json=deepCells,proto3" json:"deep_cells,omitempty"`
+	DeepestCellRuns uint64 `protobuf:"varint,801,opt,name=deepest_cell_runs,json=deepestCellRuns,proto3" json:"deepest_cell_runs,omitempty"`
+	// The writers that were refused an ingest in the last 5 s since their table's merges are behind, and their tables.
+	WaitingWriters uint64 `protobuf:"varint,802,opt,name=waiting_writers,json=waitingWriters,proto3" json:"waiting_writers,omitempty"`
+	HeldBackTables uint64 `protobuf:"varint,803,opt,name=held_back_tables,json=heldBackTables,proto3" json:"held_back_tables,omitempty"`
 	// Jobs that have failed three times or more, whatever the cause, and have not committed yet.
 	FailingJobs uint64 `protobuf:"varint,30,opt,name=failing_jobs,json=failingJobs,proto3" json:"failing_jobs,omitempty"`
 	// Tables that have an open deletion of rows.
@@ -1334,6 +1344,34 @@ func (x *ShardStatus) GetReady() []*ReadyWork {
 		return x.Ready
 	}
 	return nil
+}
+
+func (x *ShardStatus) GetDeepCells() uint64 {
+	if x != nil {
+		return x.DeepCells
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetDeepestCellRuns() uint64 {
+	if x != nil {
+		return x.DeepestCellRuns
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetWaitingWriters() uint64 {
+	if x != nil {
+		return x.WaitingWriters
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetHeldBackTables() uint64 {
+	if x != nil {
+		return x.HeldBackTables
+	}
+	return 0
 }
 
 func (x *ShardStatus) GetFailingJobs() uint64 {
@@ -2003,9 +2041,11 @@ type NodeDetail struct {
 	// Set if a table was named, and this node leads its shard.
 	Diagnosis *Diagnosis `protobuf:"bytes,6,opt,name=diagnosis,proto3" json:"diagnosis,omitempty"`
 	// In the shards that this node leads.
-	Backlogs      []*Backlog `protobuf:"bytes,280,rep,name=backlogs,proto3" json:"backlogs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Backlogs       []*Backlog       `protobuf:"bytes,280,rep,name=backlogs,proto3" json:"backlogs,omitempty"`
+	DeepCells      []*DeepCell      `protobuf:"bytes,800,rep,name=deep_cells,json=deepCells,proto3" json:"deep_cells,omitempty"`
+	HeldBackTables []*HeldBackTable `protobuf:"bytes,801,rep,name=held_back_tables,json=heldBackTables,proto3" json:"held_back_tables,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeDetail) Reset() {
@@ -2083,6 +2123,20 @@ func (x *NodeDetail) GetDiagnosis() *Diagnosis {
 func (x *NodeDetail) GetBacklogs() []*Backlog {
 	if x != nil {
 		return x.Backlogs
+	}
+	return nil
+}
+
+func (x *NodeDetail) GetDeepCells() []*DeepCell {
+	if x != nil {
+		return x.DeepCells
+	}
+	return nil
+}
+
+func (x *NodeDetail) GetHeldBackTables() []*HeldBackTable {
+	if x != nil {
+		return x.HeldBackTables
 	}
 	return nil
 }
@@ -2496,6 +2550,9 @@ type ClusterStatus struct {
 	IdleSlots   uint64 `protobuf:"varint,10,opt,name=idle_slots,json=idleSlots,proto3" json:"idle_slots,omitempty"`
 	// Up to 20, the largest backlog first. Among very many with backlogs within a factor of two, any of them.
 	WorstTables []*Table `protobuf:"bytes,11,rep,name=worst_tables,json=worstTables,proto3" json:"worst_tables,omitempty"`
+	// Up to 20 of each: the deepest cell of the tables whose cells are deepest, and the tables in which the most writers wait.
+	DeepCells      []*DeepCell      `protobuf:"bytes,800,rep,name=deep_cells,json=deepCells,proto3" json:"deep_cells,omitempty"`
+	HeldBackTables []*HeldBackTable `protobuf:"bytes,801,rep,name=held_back_tables,json=heldBackTables,proto3" json:"held_back_tables,omitempty"`
 	// For the operator.
 	Warnings []string `protobuf:"bytes,12,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// Set if asked for.
@@ -2647,6 +2704,20 @@ func (x *ClusterStatus) GetWorstTables() []*Table {
 	return nil
 }
 
+func (x *ClusterStatus) GetDeepCells() []*DeepCell {
+	if x != nil {
+		return x.DeepCells
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetHeldBackTables() []*HeldBackTable {
+	if x != nil {
+		return x.HeldBackTables
+	}
+	return nil
+}
+
 func (x *ClusterStatus) GetWarnings() []string {
 	if x != nil {
 		return x.Warnings
@@ -2781,7 +2852,7 @@ var File_proto_tamp_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/tamp/v1/cluster.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x1cproto/tamp/v1/balancer.proto\x1a\x19proto/tamp/v1/chain.proto\x1a\x1bproto/tamp/v1/history.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x1bproto/tamp/v1/rebuild.proto\x1a\x19proto/tamp/v1/table.proto\"\x9a\x01\n" +
+	"\x1bproto/tamp/v1/cluster.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x1cproto/tamp/v1/balancer.proto\x1a\x19proto/tamp/v1/chain.proto\x1a\x19proto/tamp/v1/depth.proto\x1a\x1bproto/tamp/v1/history.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x1bproto/tamp/v1/rebuild.proto\x1a\x19proto/tamp/v1/table.proto\"\x9a\x01\n" +
 	"\x05Store\x12\x1a\n" +
 	"\bendpoint\x18\x01 \x01(\tR\bendpoint\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x16\n" +
@@ -2840,7 +2911,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x05level\x18e \x01(\rR\x05level\"4\n" +
 	"\x06Parent\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
-	"\x06backup\x18\x02 \x01(\tR\x06backup\"\xdf\x16\n" +
+	"\x06backup\x18\x02 \x01(\tR\x06backup\"\x81\x18\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.tamp.v1.ReplicaStateR\x05state\x12\x16\n" +
@@ -2902,7 +2973,12 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"ready_jobs\x18J \x01(\x04R\treadyJobs\x12\x1f\n" +
 	"\vready_bytes\x18K \x01(\x04R\n" +
 	"readyBytes\x12(\n" +
-	"\x05ready\x18L \x03(\v2\x12.tamp.v1.ReadyWorkR\x05ready\x12!\n" +
+	"\x05ready\x18L \x03(\v2\x12.tamp.v1.ReadyWorkR\x05ready\x12\x1e\n" +
+	"\n" +
+	"deep_cells\x18\xa0\x06 \x01(\x04R\tdeepCells\x12+\n" +
+	"\x11deepest_cell_runs\x18\xa1\x06 \x01(\x04R\x0fdeepestCellRuns\x12(\n" +
+	"\x0fwaiting_writers\x18\xa2\x06 \x01(\x04R\x0ewaitingWriters\x12)\n" +
+	"\x10held_back_tables\x18\xa3\x06 \x01(\x04R\x0eheldBackTables\x12!\n" +
 	"\ffailing_jobs\x18\x1e \x01(\x04R\vfailingJobs\x121\n" +
 	"\x14tables_deleting_rows\x18\xde\x02 \x01(\x04R\x12tablesDeletingRows\x12\x15\n" +
 	"\x05packs\x18\x84\a \x01(\x04R\x05packs\x12\x1e\n" +
@@ -2986,7 +3062,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"used_bytes\x18\x02 \x01(\x04R\tusedBytes\x12\x1f\n" +
 	"\vlimit_bytes\x18\x03 \x01(\x04R\n" +
-	"limitBytes\"\x85\x03\n" +
+	"limitBytes\"\xfb\x03\n" +
 	"\n" +
 	"NodeDetail\x12)\n" +
 	"\aworkers\x18\x01 \x03(\v2\x0f.tamp.v1.WorkerR\aworkers\x121\n" +
@@ -2995,7 +3071,10 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x13start_delay_seconds\x18\x04 \x01(\v2\x12.tamp.v1.HistogramR\x11startDelaySeconds\x129\n" +
 	"\x0ebatch_commands\x18\x05 \x01(\v2\x12.tamp.v1.HistogramR\rbatchCommands\x120\n" +
 	"\tdiagnosis\x18\x06 \x01(\v2\x12.tamp.v1.DiagnosisR\tdiagnosis\x12-\n" +
-	"\bbacklogs\x18\x98\x02 \x03(\v2\x10.tamp.v1.BacklogR\bbacklogs\"u\n" +
+	"\bbacklogs\x18\x98\x02 \x03(\v2\x10.tamp.v1.BacklogR\bbacklogs\x121\n" +
+	"\n" +
+	"deep_cells\x18\xa0\x06 \x03(\v2\x11.tamp.v1.DeepCellR\tdeepCells\x12A\n" +
+	"\x10held_back_tables\x18\xa1\x06 \x03(\v2\x16.tamp.v1.HeldBackTableR\x0eheldBackTables\"u\n" +
 	"\aBacklog\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06format\x18\x02 \x01(\tR\x06format\x12\x12\n" +
@@ -3026,7 +3105,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12\x1e\n" +
 	"\n" +
 	"capability\x18\x03 \x01(\tR\n" +
-	"capability\"\xa5\x06\n" +
+	"capability\"\x9b\a\n" +
 	"\rClusterStatus\x12*\n" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
@@ -3044,7 +3123,10 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"idle_slots\x18\n" +
 	" \x01(\x04R\tidleSlots\x121\n" +
-	"\fworst_tables\x18\v \x03(\v2\x0e.tamp.v1.TableR\vworstTables\x12\x1a\n" +
+	"\fworst_tables\x18\v \x03(\v2\x0e.tamp.v1.TableR\vworstTables\x121\n" +
+	"\n" +
+	"deep_cells\x18\xa0\x06 \x03(\v2\x11.tamp.v1.DeepCellR\tdeepCells\x12A\n" +
+	"\x10held_back_tables\x18\xa1\x06 \x03(\v2\x16.tamp.v1.HeldBackTableR\x0eheldBackTables\x12\x1a\n" +
 	"\bwarnings\x18\f \x03(\tR\bwarnings\x12*\n" +
 	"\ahistory\x18x \x01(\v2\x10.tamp.v1.HistoryR\ahistory\x12\x16\n" +
 	"\x06tables\x18y \x01(\tR\x06tables\x120\n" +
@@ -3065,7 +3147,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x17REPLICA_STATE_CANDIDATE\x10\x03\x12\x18\n" +
 	"\x14REPLICA_STATE_LEADER\x10\x04\x12\x1a\n" +
 	"\x16REPLICA_STATE_ARRIVING\x10\x05\x12\x1a\n" +
-	"\x16REPLICA_STATE_DEPARTED\x10\x06*\xf2\x03\n" +
+	"\x16REPLICA_STATE_DEPARTED\x10\x06*\x89\x04\n" +
 	"\vFindingKind\x12\x1c\n" +
 	"\x18FINDING_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16FINDING_KIND_NO_LEADER\x10\x01\x12\x17\n" +
@@ -3084,7 +3166,8 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x16FINDING_KIND_NO_ANSWER\x10\r\x12\x18\n" +
 	"\x14FINDING_KIND_JOINING\x10\x1e\x12\x1e\n" +
 	"\x1aFINDING_KIND_DELETING_ROWS\x10\x0e\x12\x1d\n" +
-	"\x19FINDING_KIND_DOWNSAMPLING\x10(B2Z0github.com/quarrystone/tamp/proto/tamp/v1;tampv1b\x06proto3"
+	"\x19FINDING_KIND_DOWNSAMPLING\x10(\x12\x15\n" +
+	"\x11FINDING_KIND_DEEP\x102B2Z0github.com/quarrystone/tamp/proto/tamp/v1;tampv1b\x06proto3"
 
 var (
 	file_proto_tamp_v1_cluster_proto_rawDescOnce sync.Once
@@ -3130,6 +3213,8 @@ var file_proto_tamp_v1_cluster_proto_goTypes = []any{
 	(*BalancerStatus)(nil),  // 26: tamp.v1.BalancerStatus
 	(*Placement)(nil),       // 27: tamp.v1.Placement
 	(*Table)(nil),           // 28: tamp.v1.Table
+	(*DeepCell)(nil),        // 29: tamp.v1.DeepCell
+	(*HeldBackTable)(nil),   // 30: tamp.v1.HeldBackTable
 }
 var file_proto_tamp_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: tamp.v1.Settings.store:type_name -> tamp.v1.Store
@@ -3161,25 +3246,29 @@ var file_proto_tamp_v1_cluster_proto_depIdxs = []int32{
 	14, // 26: tamp.v1.NodeDetail.batch_commands:type_name -> tamp.v1.Histogram
 	16, // 27: tamp.v1.NodeDetail.diagnosis:type_name -> tamp.v1.Diagnosis
 	13, // 28: tamp.v1.NodeDetail.backlogs:type_name -> tamp.v1.Backlog
-	28, // 29: tamp.v1.Diagnosis.table:type_name -> tamp.v1.Table
-	17, // 30: tamp.v1.Diagnosis.findings:type_name -> tamp.v1.Finding
-	1,  // 31: tamp.v1.Finding.kind:type_name -> tamp.v1.FindingKind
-	6,  // 32: tamp.v1.ClusterStatus.genesis:type_name -> tamp.v1.Genesis
-	19, // 33: tamp.v1.ClusterStatus.members:type_name -> tamp.v1.MemberStatus
-	27, // 34: tamp.v1.ClusterStatus.placement:type_name -> tamp.v1.Placement
-	8,  // 35: tamp.v1.ClusterStatus.shards:type_name -> tamp.v1.ShardStatus
-	8,  // 36: tamp.v1.ClusterStatus.totals:type_name -> tamp.v1.ShardStatus
-	15, // 37: tamp.v1.ClusterStatus.workers:type_name -> tamp.v1.Worker
-	28, // 38: tamp.v1.ClusterStatus.worst_tables:type_name -> tamp.v1.Table
-	25, // 39: tamp.v1.ClusterStatus.history:type_name -> tamp.v1.History
-	16, // 40: tamp.v1.ClusterStatus.diagnosis:type_name -> tamp.v1.Diagnosis
-	26, // 41: tamp.v1.ClusterStatus.balancer:type_name -> tamp.v1.BalancerStatus
-	10, // 42: tamp.v1.MemberStatus.status:type_name -> tamp.v1.NodeStatus
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	29, // 29: tamp.v1.NodeDetail.deep_cells:type_name -> tamp.v1.DeepCell
+	30, // 30: tamp.v1.NodeDetail.held_back_tables:type_name -> tamp.v1.HeldBackTable
+	28, // 31: tamp.v1.Diagnosis.table:type_name -> tamp.v1.Table
+	17, // 32: tamp.v1.Diagnosis.findings:type_name -> tamp.v1.Finding
+	1,  // 33: tamp.v1.Finding.kind:type_name -> tamp.v1.FindingKind
+	6,  // 34: tamp.v1.ClusterStatus.genesis:type_name -> tamp.v1.Genesis
+	19, // 35: tamp.v1.ClusterStatus.members:type_name -> tamp.v1.MemberStatus
+	27, // 36: tamp.v1.ClusterStatus.placement:type_name -> tamp.v1.Placement
+	8,  // 37: tamp.v1.ClusterStatus.shards:type_name -> tamp.v1.ShardStatus
+	8,  // 38: tamp.v1.ClusterStatus.totals:type_name -> tamp.v1.ShardStatus
+	15, // 39: tamp.v1.ClusterStatus.workers:type_name -> tamp.v1.Worker
+	28, // 40: tamp.v1.ClusterStatus.worst_tables:type_name -> tamp.v1.Table
+	29, // 41: tamp.v1.ClusterStatus.deep_cells:type_name -> tamp.v1.DeepCell
+	30, // 42: tamp.v1.ClusterStatus.held_back_tables:type_name -> tamp.v1.HeldBackTable
+	25, // 43: tamp.v1.ClusterStatus.history:type_name -> tamp.v1.History
+	16, // 44: tamp.v1.ClusterStatus.diagnosis:type_name -> tamp.v1.Diagnosis
+	26, // 45: tamp.v1.ClusterStatus.balancer:type_name -> tamp.v1.BalancerStatus
+	10, // 46: tamp.v1.MemberStatus.status:type_name -> tamp.v1.NodeStatus
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_cluster_proto_init() }
@@ -3190,6 +3279,7 @@ func file_proto_tamp_v1_cluster_proto_init() {
 	file_proto_tamp_v1_access_proto_init()
 	file_proto_tamp_v1_balancer_proto_init()
 	file_proto_tamp_v1_chain_proto_init()
+	file_proto_tamp_v1_depth_proto_init()
 	file_proto_tamp_v1_history_proto_init()
 	file_proto_tamp_v1_placement_proto_init()
 	file_proto_tamp_v1_rebuild_proto_init()

@@ -637,6 +637,34 @@ func (m *ShardStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.HeldBackTables != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldBackTables))
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.WaitingWriters != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitingWriters))
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.DeepestCellRuns != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeepestCellRuns))
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.DeepCells != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeepCells))
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.PausedDroppedTables != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PausedDroppedTables))
 		i--
@@ -1745,6 +1773,34 @@ func (m *NodeDetail) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.HeldBackTables) > 0 {
+		for iNdEx := len(m.HeldBackTables) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.HeldBackTables[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+			i--
+			dAtA[i] = 0x8a
+		}
+	}
+	if len(m.DeepCells) > 0 {
+		for iNdEx := len(m.DeepCells) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.DeepCells[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if len(m.Backlogs) > 0 {
 		for iNdEx := len(m.Backlogs) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Backlogs[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2200,6 +2256,34 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.HeldBackTables) > 0 {
+		for iNdEx := len(m.HeldBackTables) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.HeldBackTables[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+			i--
+			dAtA[i] = 0x8a
+		}
+	}
+	if len(m.DeepCells) > 0 {
+		for iNdEx := len(m.DeepCells) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.DeepCells[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+			i--
+			dAtA[i] = 0x82
+		}
 	}
 	if m.UncountedShards != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncountedShards))
@@ -2952,6 +3036,18 @@ func (m *ShardStatus) SizeVT() (n int) {
 	if m.PausedDroppedTables != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PausedDroppedTables))
 	}
+	if m.DeepCells != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeepCells))
+	}
+	if m.DeepestCellRuns != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeepestCellRuns))
+	}
+	if m.WaitingWriters != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WaitingWriters))
+	}
+	if m.HeldBackTables != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeldBackTables))
+	}
 	if m.Packs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Packs))
 	}
@@ -3200,6 +3296,18 @@ func (m *NodeDetail) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.DeepCells) > 0 {
+		for _, e := range m.DeepCells {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.HeldBackTables) > 0 {
+		for _, e := range m.HeldBackTables {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3434,6 +3542,18 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	}
 	if m.UncountedShards != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UncountedShards))
+	}
+	if len(m.DeepCells) > 0 {
+		for _, e := range m.DeepCells {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.HeldBackTables) > 0 {
+		for _, e := range m.HeldBackTables {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6593,6 +6713,82 @@ func (m *ShardStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 800:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeepCells", wireType)
+			}
+			m.DeepCells = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeepCells |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 801:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeepestCellRuns", wireType)
+			}
+			m.DeepestCellRuns = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeepestCellRuns |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 802:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitingWriters", wireType)
+			}
+			m.WaitingWriters = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaitingWriters |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 803:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldBackTables", wireType)
+			}
+			m.HeldBackTables = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldBackTables |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 900:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Packs", wireType)
@@ -8296,6 +8492,74 @@ func (m *NodeDetail) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 800:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeepCells", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DeepCells = append(m.DeepCells, &DeepCell{})
+			if err := m.DeepCells[len(m.DeepCells)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 801:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldBackTables", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HeldBackTables = append(m.HeldBackTables, &HeldBackTable{})
+			if err := m.HeldBackTables[len(m.HeldBackTables)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9888,6 +10152,74 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 800:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeepCells", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DeepCells = append(m.DeepCells, &DeepCell{})
+			if err := m.DeepCells[len(m.DeepCells)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 801:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldBackTables", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HeldBackTables = append(m.HeldBackTables, &HeldBackTable{})
+			if err := m.HeldBackTables[len(m.HeldBackTables)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

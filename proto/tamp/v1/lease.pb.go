@@ -342,7 +342,7 @@ type Lease struct {
 	DeleteDelayMs uint64 `protobuf:"varint,7,opt,name=delete_delay_ms,json=deleteDelayMs,proto3" json:"delete_delay_ms,omitempty"`
 	// For an ingest: the table's revision.
 	Revision uint64 `protobuf:"varint,60,opt,name=revision,proto3" json:"revision,omitempty"`
-	// For an ingest: the table has lately been over its backlog limit, so begin its next ingest with BeginIngest too.
+	// For an ingest: the table's writers may have to wait for its merges, so begin its next ingest with BeginIngest too.
 	AskAgain bool `protobuf:"varint,62,opt,name=ask_again,json=askAgain,proto3" json:"ask_again,omitempty"`
 	// For a block: how many tokens follow its own.
 	BlockTokens uint32 `protobuf:"varint,61,opt,name=block_tokens,json=blockTokens,proto3" json:"block_tokens,omitempty"`
@@ -590,9 +590,12 @@ func (x *Job) GetSlice() *Slice {
 // A capability is a name, such as "parquet+cells", for rules that a program keeps. A table may need one of its writers,
 // or of its workers, and a program that does not declare it gets no such lease on that table. Unknown names are ignored.
 type BeginIngestRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
-	Capabilities  []string               `protobuf:"bytes,2,rep,name=capabilities,proto3" json:"capabilities,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Table        string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Capabilities []string               `protobuf:"bytes,2,rep,name=capabilities,proto3" json:"capabilities,omitempty"`
+	// Optional: any number that stays the same for one writer. A writer is slowed by the cells of its own last commits.
+	// Without it, the header tamp-client names the writer of a plain call, or else the credential or the client's address does.
+	Writer        uint64 `protobuf:"fixed64,800,opt,name=writer,proto3" json:"writer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -639,6 +642,13 @@ func (x *BeginIngestRequest) GetCapabilities() []string {
 		return x.Capabilities
 	}
 	return nil
+}
+
+func (x *BeginIngestRequest) GetWriter() uint64 {
+	if x != nil {
+		return x.Writer
+	}
+	return 0
 }
 
 // Asks for a block of tokens, each of which begins one ingest in any table of the shard with no further call.
@@ -1602,7 +1612,9 @@ type Refusal struct {
 	// For CreateTableRequest.dropped_id.
 	DroppedId uint64 `protobuf:"varint,4,opt,name=dropped_id,json=droppedId,proto3" json:"dropped_id,omitempty"`
 	// With OTHER_CLUSTER: this node's cluster was restored from the one that the call names.
-	Successor     bool `protobuf:"varint,90,opt,name=successor,proto3" json:"successor,omitempty"`
+	Successor bool `protobuf:"varint,90,opt,name=successor,proto3" json:"successor,omitempty"`
+	// With THROTTLED: the table's own merges are behind. Other tables need not wait.
+	TableIsBehind bool `protobuf:"varint,800,opt,name=table_is_behind,json=tableIsBehind,proto3" json:"table_is_behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1679,6 +1691,13 @@ func (x *Refusal) GetSuccessor() bool {
 	return false
 }
 
+func (x *Refusal) GetTableIsBehind() bool {
+	if x != nil {
+		return x.TableIsBehind
+	}
+	return false
+}
+
 var File_proto_tamp_v1_lease_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_lease_proto_rawDesc = "" +
@@ -1714,10 +1733,11 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\x05merge\x18F \x01(\x04R\x05merge\x12+\n" +
 	"\arewrite\x18\xde\x02 \x01(\v2\x10.tamp.v1.RewriteR\arewrite\x12&\n" +
 	"\x0ewindow_seconds\x18\xac\x02 \x01(\x03R\rwindowSeconds\x12$\n" +
-	"\x05slice\x18\x06 \x01(\v2\x0e.tamp.v1.SliceR\x05slice\"N\n" +
+	"\x05slice\x18\x06 \x01(\v2\x0e.tamp.v1.SliceR\x05slice\"g\n" +
 	"\x12BeginIngestRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\"\n" +
-	"\fcapabilities\x18\x02 \x03(\tR\fcapabilities\"b\n" +
+	"\fcapabilities\x18\x02 \x03(\tR\fcapabilities\x12\x17\n" +
+	"\x06writer\x18\xa0\x06 \x01(\x06R\x06writer\"b\n" +
 	"\x10TakeBlockRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\"\n" +
@@ -1799,7 +1819,7 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x1b\n" +
 	"\task_again\x18\x04 \x01(\bR\baskAgain\x12\x1b\n" +
 	"\thand_back\x18\x05 \x01(\bR\bhandBack\x12$\n" +
-	"\rpacks_refused\x18\x84\a \x01(\bR\fpacksRefused\"\xcb\x01\n" +
+	"\rpacks_refused\x18\x84\a \x01(\bR\fpacksRefused\"\xf4\x01\n" +
 	"\aRefusal\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.tamp.v1.RefusalCodeR\x04code\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12$\n" +
@@ -1807,7 +1827,8 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\tqueued_ms\x18\x05 \x01(\x04R\bqueuedMs\x12\x1d\n" +
 	"\n" +
 	"dropped_id\x18\x04 \x01(\x04R\tdroppedId\x12\x1c\n" +
-	"\tsuccessor\x18Z \x01(\bR\tsuccessor*\x81\x02\n" +
+	"\tsuccessor\x18Z \x01(\bR\tsuccessor\x12'\n" +
+	"\x0ftable_is_behind\x18\xa0\x06 \x01(\bR\rtableIsBehind*\x81\x02\n" +
 	"\fReleaseCause\x12\x1d\n" +
 	"\x19RELEASE_CAUSE_HANDED_BACK\x10\x00\x12\x1c\n" +
 	"\x18RELEASE_CAUSE_STORE_DOWN\x10\x01\x12\x18\n" +

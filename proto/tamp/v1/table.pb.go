@@ -205,8 +205,13 @@ type Policy struct {
 	PurgeMs uint64 `protobuf:"varint,71,opt,name=purge_ms,json=purgeMs,proto3" json:"purge_ms,omitempty"`
 	// Ingest leases are refused while the new runs that wait only for a slot hold more than this. Default 256 GiB.
 	MaxBacklogBytes uint64 `protobuf:"varint,72,opt,name=max_backlog_bytes,json=maxBacklogBytes,proto3" json:"max_backlog_bytes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// While more of a cell's runs than this wait for a slot, its table gets more slots, and its writers are slowed more and more.
+	// It counts as at least twice the fan-in. Default 100. Setting it needs level 5.
+	TargetRuns uint32 `protobuf:"varint,800,opt,name=target_runs,json=targetRuns,proto3" json:"target_runs,omitempty"`
+	// A run of full_run_bytes or more merges only to free overwritten or deleted rows, or on request. Setting it needs level 5.
+	LeaveFullRuns *bool `protobuf:"varint,801,opt,name=leave_full_runs,json=leaveFullRuns,proto3,oneof" json:"leave_full_runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Policy) Reset() {
@@ -300,6 +305,20 @@ func (x *Policy) GetMaxBacklogBytes() uint64 {
 		return x.MaxBacklogBytes
 	}
 	return 0
+}
+
+func (x *Policy) GetTargetRuns() uint32 {
+	if x != nil {
+		return x.TargetRuns
+	}
+	return 0
+}
+
+func (x *Policy) GetLeaveFullRuns() bool {
+	if x != nil && x.LeaveFullRuns != nil {
+		return *x.LeaveFullRuns
+	}
+	return false
 }
 
 // The part of a table that its owner chooses.
@@ -1524,7 +1543,7 @@ var File_proto_tamp_v1_table_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\n" +
-	"\x19proto/tamp/v1/table.proto\x12\atamp.v1\x1a proto/tamp/v1/downsampling.proto\x1a\x1bproto/tamp/v1/iceberg.proto\x1a\x18proto/tamp/v1/join.proto\"\xcb\x02\n" +
+	"\x19proto/tamp/v1/table.proto\x12\atamp.v1\x1a proto/tamp/v1/downsampling.proto\x1a\x1bproto/tamp/v1/iceberg.proto\x1a\x18proto/tamp/v1/join.proto\"\xaf\x03\n" +
 	"\x06Policy\x12\x15\n" +
 	"\x06fan_in\x18\x01 \x01(\rR\x05fanIn\x12$\n" +
 	"\x0efull_run_bytes\x18\x02 \x01(\x04R\ffullRunBytes\x12*\n" +
@@ -1536,8 +1555,12 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"ownPlanner\x88\x01\x01\x12\x16\n" +
 	"\x06weight\x18F \x01(\rR\x06weight\x12\x19\n" +
 	"\bpurge_ms\x18G \x01(\x04R\apurgeMs\x12*\n" +
-	"\x11max_backlog_bytes\x18H \x01(\x04R\x0fmaxBacklogBytesB\x0e\n" +
-	"\f_own_planner\"\xa6\x03\n" +
+	"\x11max_backlog_bytes\x18H \x01(\x04R\x0fmaxBacklogBytes\x12 \n" +
+	"\vtarget_runs\x18\xa0\x06 \x01(\rR\n" +
+	"targetRuns\x12,\n" +
+	"\x0fleave_full_runs\x18\xa1\x06 \x01(\bH\x01R\rleaveFullRuns\x88\x01\x01B\x0e\n" +
+	"\f_own_plannerB\x12\n" +
+	"\x10_leave_full_runs\"\xa6\x03\n" +
 	"\tTableSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06format\x18\x02 \x01(\tR\x06format\x121\n" +

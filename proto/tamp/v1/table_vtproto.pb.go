@@ -49,6 +49,25 @@ func (m *Policy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeaveFullRuns != nil {
+		i--
+		if *m.LeaveFullRuns {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.TargetRuns != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TargetRuns))
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.MaxBacklogBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxBacklogBytes))
 		i--
@@ -1195,6 +1214,12 @@ func (m *Policy) SizeVT() (n int) {
 	if m.MaxBacklogBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxBacklogBytes))
 	}
+	if m.TargetRuns != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TargetRuns))
+	}
+	if m.LeaveFullRuns != nil {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1832,6 +1857,46 @@ func (m *Policy) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 800:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TargetRuns", wireType)
+			}
+			m.TargetRuns = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TargetRuns |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 801:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaveFullRuns", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.LeaveFullRuns = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
