@@ -123,6 +123,62 @@ func (Packs) EnumDescriptor() ([]byte, []int) {
 	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{1}
 }
 
+type Compression int32
+
+const (
+	Compression_COMPRESSION_UNSPECIFIED Compression = 0
+	// The default: a merge keeps the compression that its inputs have.
+	Compression_COMPRESSION_AS_INPUTS Compression = 1
+	Compression_COMPRESSION_NONE      Compression = 2
+	Compression_COMPRESSION_SNAPPY    Compression = 3
+	Compression_COMPRESSION_ZSTD      Compression = 4
+)
+
+// Enum value maps for Compression.
+var (
+	Compression_name = map[int32]string{
+		0: "COMPRESSION_UNSPECIFIED",
+		1: "COMPRESSION_AS_INPUTS",
+		2: "COMPRESSION_NONE",
+		3: "COMPRESSION_SNAPPY",
+		4: "COMPRESSION_ZSTD",
+	}
+	Compression_value = map[string]int32{
+		"COMPRESSION_UNSPECIFIED": 0,
+		"COMPRESSION_AS_INPUTS":   1,
+		"COMPRESSION_NONE":        2,
+		"COMPRESSION_SNAPPY":      3,
+		"COMPRESSION_ZSTD":        4,
+	}
+)
+
+func (x Compression) Enum() *Compression {
+	p := new(Compression)
+	*p = x
+	return p
+}
+
+func (x Compression) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Compression) Descriptor() protoreflect.EnumDescriptor {
+	return file_proto_tamp_v1_table_proto_enumTypes[2].Descriptor()
+}
+
+func (Compression) Type() protoreflect.EnumType {
+	return &file_proto_tamp_v1_table_proto_enumTypes[2]
+}
+
+func (x Compression) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Compression.Descriptor instead.
+func (Compression) EnumDescriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{2}
+}
+
 type RunState int32
 
 const (
@@ -167,11 +223,11 @@ func (x RunState) String() string {
 }
 
 func (RunState) Descriptor() protoreflect.EnumDescriptor {
-	return file_proto_tamp_v1_table_proto_enumTypes[2].Descriptor()
+	return file_proto_tamp_v1_table_proto_enumTypes[3].Descriptor()
 }
 
 func (RunState) Type() protoreflect.EnumType {
-	return &file_proto_tamp_v1_table_proto_enumTypes[2]
+	return &file_proto_tamp_v1_table_proto_enumTypes[3]
 }
 
 func (x RunState) Number() protoreflect.EnumNumber {
@@ -180,7 +236,7 @@ func (x RunState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RunState.Descriptor instead.
 func (RunState) EnumDescriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{2}
+	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{3}
 }
 
 // When a table's runs are merged. A zero field takes its default.
@@ -210,6 +266,8 @@ type Policy struct {
 	TargetRuns uint32 `protobuf:"varint,800,opt,name=target_runs,json=targetRuns,proto3" json:"target_runs,omitempty"`
 	// A run of full_run_bytes or more merges only to free overwritten or deleted rows, or on request. Setting it needs level 5.
 	LeaveFullRuns *bool `protobuf:"varint,801,opt,name=leave_full_runs,json=leaveFullRuns,proto3,oneof" json:"leave_full_runs,omitempty"`
+	// How the table's files are written from now on. Setting it needs level 5.
+	Layout        *Layout `protobuf:"bytes,802,opt,name=layout,proto3" json:"layout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -321,6 +379,77 @@ func (x *Policy) GetLeaveFullRuns() bool {
 	return false
 }
 
+func (x *Policy) GetLayout() *Layout {
+	if x != nil {
+		return x.Layout
+	}
+	return nil
+}
+
+// How the built-in formats write a table's files. A field that is unset stays as it is, or takes its default.
+type Layout struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Compression Compression            `protobuf:"varint,1,opt,name=compression,proto3,enum=tamp.v1.Compression" json:"compression,omitempty"`
+	// How hard Zstandard compresses, from 1 to 22 as the zstd program counts. By default a merge chooses.
+	CompressionLevel *uint32 `protobuf:"varint,2,opt,name=compression_level,json=compressionLevel,proto3,oneof" json:"compression_level,omitempty"`
+	// About the size of a Parquet file's row groups as stored, or of an sstable's blocks before compression.
+	// An explicit 0, here or for the level, brings the default back.
+	BlockBytes    *uint64 `protobuf:"varint,3,opt,name=block_bytes,json=blockBytes,proto3,oneof" json:"block_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Layout) Reset() {
+	*x = Layout{}
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Layout) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Layout) ProtoMessage() {}
+
+func (x *Layout) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Layout.ProtoReflect.Descriptor instead.
+func (*Layout) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Layout) GetCompression() Compression {
+	if x != nil {
+		return x.Compression
+	}
+	return Compression_COMPRESSION_UNSPECIFIED
+}
+
+func (x *Layout) GetCompressionLevel() uint32 {
+	if x != nil && x.CompressionLevel != nil {
+		return *x.CompressionLevel
+	}
+	return 0
+}
+
+func (x *Layout) GetBlockBytes() uint64 {
+	if x != nil && x.BlockBytes != nil {
+		return *x.BlockBytes
+	}
+	return 0
+}
+
 // The part of a table that its owner chooses.
 type TableSpec struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -351,7 +480,7 @@ type TableSpec struct {
 
 func (x *TableSpec) Reset() {
 	*x = TableSpec{}
-	mi := &file_proto_tamp_v1_table_proto_msgTypes[1]
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +492,7 @@ func (x *TableSpec) String() string {
 func (*TableSpec) ProtoMessage() {}
 
 func (x *TableSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_table_proto_msgTypes[1]
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +505,7 @@ func (x *TableSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableSpec.ProtoReflect.Descriptor instead.
 func (*TableSpec) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{1}
+	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *TableSpec) GetName() string {
@@ -539,7 +668,7 @@ type Table struct {
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_proto_tamp_v1_table_proto_msgTypes[2]
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +680,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_table_proto_msgTypes[2]
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +693,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{2}
+	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Table) GetId() uint64 {
@@ -874,7 +1003,7 @@ type Retention struct {
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_proto_tamp_v1_table_proto_msgTypes[3]
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +1015,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_table_proto_msgTypes[3]
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +1028,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{3}
+	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Retention) GetSeconds() uint64 {
@@ -944,7 +1073,7 @@ type Sequence struct {
 
 func (x *Sequence) Reset() {
 	*x = Sequence{}
-	mi := &file_proto_tamp_v1_table_proto_msgTypes[4]
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1085,7 @@ func (x *Sequence) String() string {
 func (*Sequence) ProtoMessage() {}
 
 func (x *Sequence) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_table_proto_msgTypes[4]
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1098,7 @@ func (x *Sequence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sequence.ProtoReflect.Descriptor instead.
 func (*Sequence) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{4}
+	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Sequence) GetProducer() string {
@@ -1014,7 +1143,7 @@ type Cells struct {
 
 func (x *Cells) Reset() {
 	*x = Cells{}
-	mi := &file_proto_tamp_v1_table_proto_msgTypes[5]
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1155,7 @@ func (x *Cells) String() string {
 func (*Cells) ProtoMessage() {}
 
 func (x *Cells) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_table_proto_msgTypes[5]
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1168,7 @@ func (x *Cells) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cells.ProtoReflect.Descriptor instead.
 func (*Cells) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{5}
+	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Cells) GetPartition() string {
@@ -1100,7 +1229,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_proto_tamp_v1_table_proto_msgTypes[6]
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1241,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_table_proto_msgTypes[6]
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1254,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{6}
+	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *File) GetPath() string {
@@ -1236,7 +1365,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_proto_tamp_v1_table_proto_msgTypes[7]
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1377,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_table_proto_msgTypes[7]
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1390,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{7}
+	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Run) GetPartition() string {
@@ -1330,7 +1459,7 @@ type Sketch struct {
 
 func (x *Sketch) Reset() {
 	*x = Sketch{}
-	mi := &file_proto_tamp_v1_table_proto_msgTypes[8]
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1471,7 @@ func (x *Sketch) String() string {
 func (*Sketch) ProtoMessage() {}
 
 func (x *Sketch) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_table_proto_msgTypes[8]
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1484,7 @@ func (x *Sketch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sketch.ProtoReflect.Descriptor instead.
 func (*Sketch) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{8}
+	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Sketch) GetCellCount() uint64 {
@@ -1407,7 +1536,7 @@ type CellSketch struct {
 
 func (x *CellSketch) Reset() {
 	*x = CellSketch{}
-	mi := &file_proto_tamp_v1_table_proto_msgTypes[9]
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1548,7 @@ func (x *CellSketch) String() string {
 func (*CellSketch) ProtoMessage() {}
 
 func (x *CellSketch) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_table_proto_msgTypes[9]
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1561,7 @@ func (x *CellSketch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellSketch.ProtoReflect.Descriptor instead.
 func (*CellSketch) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{9}
+	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CellSketch) GetPartition() string {
@@ -1483,7 +1612,7 @@ type RunSketch struct {
 
 func (x *RunSketch) Reset() {
 	*x = RunSketch{}
-	mi := &file_proto_tamp_v1_table_proto_msgTypes[10]
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1624,7 @@ func (x *RunSketch) String() string {
 func (*RunSketch) ProtoMessage() {}
 
 func (x *RunSketch) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_table_proto_msgTypes[10]
+	mi := &file_proto_tamp_v1_table_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1637,7 @@ func (x *RunSketch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunSketch.ProtoReflect.Descriptor instead.
 func (*RunSketch) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{10}
+	return file_proto_tamp_v1_table_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RunSketch) GetBytes() uint64 {
@@ -1543,7 +1672,7 @@ var File_proto_tamp_v1_table_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\n" +
-	"\x19proto/tamp/v1/table.proto\x12\atamp.v1\x1a proto/tamp/v1/downsampling.proto\x1a\x1bproto/tamp/v1/iceberg.proto\x1a\x18proto/tamp/v1/join.proto\"\xaf\x03\n" +
+	"\x19proto/tamp/v1/table.proto\x12\atamp.v1\x1a proto/tamp/v1/downsampling.proto\x1a\x1bproto/tamp/v1/iceberg.proto\x1a\x18proto/tamp/v1/join.proto\"\xd9\x03\n" +
 	"\x06Policy\x12\x15\n" +
 	"\x06fan_in\x18\x01 \x01(\rR\x05fanIn\x12$\n" +
 	"\x0efull_run_bytes\x18\x02 \x01(\x04R\ffullRunBytes\x12*\n" +
@@ -1558,9 +1687,17 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\x11max_backlog_bytes\x18H \x01(\x04R\x0fmaxBacklogBytes\x12 \n" +
 	"\vtarget_runs\x18\xa0\x06 \x01(\rR\n" +
 	"targetRuns\x12,\n" +
-	"\x0fleave_full_runs\x18\xa1\x06 \x01(\bH\x01R\rleaveFullRuns\x88\x01\x01B\x0e\n" +
+	"\x0fleave_full_runs\x18\xa1\x06 \x01(\bH\x01R\rleaveFullRuns\x88\x01\x01\x12(\n" +
+	"\x06layout\x18\xa2\x06 \x01(\v2\x0f.tamp.v1.LayoutR\x06layoutB\x0e\n" +
 	"\f_own_plannerB\x12\n" +
-	"\x10_leave_full_runs\"\xa6\x03\n" +
+	"\x10_leave_full_runs\"\xbe\x01\n" +
+	"\x06Layout\x126\n" +
+	"\vcompression\x18\x01 \x01(\x0e2\x14.tamp.v1.CompressionR\vcompression\x120\n" +
+	"\x11compression_level\x18\x02 \x01(\rH\x00R\x10compressionLevel\x88\x01\x01\x12$\n" +
+	"\vblock_bytes\x18\x03 \x01(\x04H\x01R\n" +
+	"blockBytes\x88\x01\x01B\x14\n" +
+	"\x12_compression_levelB\x0e\n" +
+	"\f_block_bytes\"\xa6\x03\n" +
 	"\tTableSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06format\x18\x02 \x01(\tR\x06format\x121\n" +
@@ -1695,7 +1832,13 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\x05Packs\x12\r\n" +
 	"\tPACKS_OFF\x10\x00\x12\f\n" +
 	"\bPACKS_ON\x10\x01\x12\x10\n" +
-	"\fPACKS_ENDING\x10\x02*\x96\x01\n" +
+	"\fPACKS_ENDING\x10\x02*\x89\x01\n" +
+	"\vCompression\x12\x1b\n" +
+	"\x17COMPRESSION_UNSPECIFIED\x10\x00\x12\x19\n" +
+	"\x15COMPRESSION_AS_INPUTS\x10\x01\x12\x14\n" +
+	"\x10COMPRESSION_NONE\x10\x02\x12\x16\n" +
+	"\x12COMPRESSION_SNAPPY\x10\x03\x12\x14\n" +
+	"\x10COMPRESSION_ZSTD\x10\x04*\x96\x01\n" +
 	"\bRunState\x12\x19\n" +
 	"\x15RUN_STATE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eRUN_STATE_FREE\x10\x01\x12\x12\n" +
@@ -1716,47 +1859,51 @@ func file_proto_tamp_v1_table_proto_rawDescGZIP() []byte {
 	return file_proto_tamp_v1_table_proto_rawDescData
 }
 
-var file_proto_tamp_v1_table_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_proto_tamp_v1_table_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_proto_tamp_v1_table_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_proto_tamp_v1_table_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_proto_tamp_v1_table_proto_goTypes = []any{
 	(MergeRule)(0),           // 0: tamp.v1.MergeRule
 	(Packs)(0),               // 1: tamp.v1.Packs
-	(RunState)(0),            // 2: tamp.v1.RunState
-	(*Policy)(nil),           // 3: tamp.v1.Policy
-	(*TableSpec)(nil),        // 4: tamp.v1.TableSpec
-	(*Table)(nil),            // 5: tamp.v1.Table
-	(*Retention)(nil),        // 6: tamp.v1.Retention
-	(*Sequence)(nil),         // 7: tamp.v1.Sequence
-	(*Cells)(nil),            // 8: tamp.v1.Cells
-	(*File)(nil),             // 9: tamp.v1.File
-	(*Run)(nil),              // 10: tamp.v1.Run
-	(*Sketch)(nil),           // 11: tamp.v1.Sketch
-	(*CellSketch)(nil),       // 12: tamp.v1.CellSketch
-	(*RunSketch)(nil),        // 13: tamp.v1.RunSketch
-	(*Iceberg)(nil),          // 14: tamp.v1.Iceberg
-	(*Downsampling)(nil),     // 15: tamp.v1.Downsampling
-	(*Joining)(nil),          // 16: tamp.v1.Joining
-	(*DownsamplingLeft)(nil), // 17: tamp.v1.DownsamplingLeft
+	(Compression)(0),         // 2: tamp.v1.Compression
+	(RunState)(0),            // 3: tamp.v1.RunState
+	(*Policy)(nil),           // 4: tamp.v1.Policy
+	(*Layout)(nil),           // 5: tamp.v1.Layout
+	(*TableSpec)(nil),        // 6: tamp.v1.TableSpec
+	(*Table)(nil),            // 7: tamp.v1.Table
+	(*Retention)(nil),        // 8: tamp.v1.Retention
+	(*Sequence)(nil),         // 9: tamp.v1.Sequence
+	(*Cells)(nil),            // 10: tamp.v1.Cells
+	(*File)(nil),             // 11: tamp.v1.File
+	(*Run)(nil),              // 12: tamp.v1.Run
+	(*Sketch)(nil),           // 13: tamp.v1.Sketch
+	(*CellSketch)(nil),       // 14: tamp.v1.CellSketch
+	(*RunSketch)(nil),        // 15: tamp.v1.RunSketch
+	(*Iceberg)(nil),          // 16: tamp.v1.Iceberg
+	(*Downsampling)(nil),     // 17: tamp.v1.Downsampling
+	(*Joining)(nil),          // 18: tamp.v1.Joining
+	(*DownsamplingLeft)(nil), // 19: tamp.v1.DownsamplingLeft
 }
 var file_proto_tamp_v1_table_proto_depIdxs = []int32{
-	0,  // 0: tamp.v1.TableSpec.merge_rule:type_name -> tamp.v1.MergeRule
-	3,  // 1: tamp.v1.TableSpec.policy:type_name -> tamp.v1.Policy
-	14, // 2: tamp.v1.TableSpec.iceberg:type_name -> tamp.v1.Iceberg
-	15, // 3: tamp.v1.TableSpec.downsampling:type_name -> tamp.v1.Downsampling
-	1,  // 4: tamp.v1.TableSpec.packs:type_name -> tamp.v1.Packs
-	4,  // 5: tamp.v1.Table.spec:type_name -> tamp.v1.TableSpec
-	6,  // 6: tamp.v1.Table.retention:type_name -> tamp.v1.Retention
-	16, // 7: tamp.v1.Table.joining:type_name -> tamp.v1.Joining
-	17, // 8: tamp.v1.Table.downsampling_left:type_name -> tamp.v1.DownsamplingLeft
-	9,  // 9: tamp.v1.Run.files:type_name -> tamp.v1.File
-	12, // 10: tamp.v1.Sketch.cells:type_name -> tamp.v1.CellSketch
-	13, // 11: tamp.v1.CellSketch.runs:type_name -> tamp.v1.RunSketch
-	2,  // 12: tamp.v1.RunSketch.state:type_name -> tamp.v1.RunState
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	5,  // 0: tamp.v1.Policy.layout:type_name -> tamp.v1.Layout
+	2,  // 1: tamp.v1.Layout.compression:type_name -> tamp.v1.Compression
+	0,  // 2: tamp.v1.TableSpec.merge_rule:type_name -> tamp.v1.MergeRule
+	4,  // 3: tamp.v1.TableSpec.policy:type_name -> tamp.v1.Policy
+	16, // 4: tamp.v1.TableSpec.iceberg:type_name -> tamp.v1.Iceberg
+	17, // 5: tamp.v1.TableSpec.downsampling:type_name -> tamp.v1.Downsampling
+	1,  // 6: tamp.v1.TableSpec.packs:type_name -> tamp.v1.Packs
+	6,  // 7: tamp.v1.Table.spec:type_name -> tamp.v1.TableSpec
+	8,  // 8: tamp.v1.Table.retention:type_name -> tamp.v1.Retention
+	18, // 9: tamp.v1.Table.joining:type_name -> tamp.v1.Joining
+	19, // 10: tamp.v1.Table.downsampling_left:type_name -> tamp.v1.DownsamplingLeft
+	11, // 11: tamp.v1.Run.files:type_name -> tamp.v1.File
+	14, // 12: tamp.v1.Sketch.cells:type_name -> tamp.v1.CellSketch
+	15, // 13: tamp.v1.CellSketch.runs:type_name -> tamp.v1.RunSketch
+	3,  // 14: tamp.v1.RunSketch.state:type_name -> tamp.v1.RunState
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_table_proto_init() }
@@ -1768,15 +1915,16 @@ func file_proto_tamp_v1_table_proto_init() {
 	file_proto_tamp_v1_iceberg_proto_init()
 	file_proto_tamp_v1_join_proto_init()
 	file_proto_tamp_v1_table_proto_msgTypes[0].OneofWrappers = []any{}
-	file_proto_tamp_v1_table_proto_msgTypes[5].OneofWrappers = []any{}
+	file_proto_tamp_v1_table_proto_msgTypes[1].OneofWrappers = []any{}
 	file_proto_tamp_v1_table_proto_msgTypes[6].OneofWrappers = []any{}
+	file_proto_tamp_v1_table_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_tamp_v1_table_proto_rawDesc), len(file_proto_tamp_v1_table_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   11,
+			NumEnums:      4,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
