@@ -21,7 +21,7 @@ func (f needsOptions) Codec(table *tampv1.TableSpec) (format.Codec, error) {
 }
 
 func TestAFormatThatNeedsItsOptionsDeletesRows(t *testing.T) {
-	if has := format.Merger(needsOptions{sstable.Format}).(worker.Capable).Capabilities(); !slices.Equal(has, []string{"sstable+delete"}) {
+	if has := format.Merger(needsOptions{sstable.Format}).(worker.Capable).Capabilities(); !slices.Equal(has, []string{"sstable+delete", "sstable+slices"}) {
 		t.Error(has)
 	}
 }

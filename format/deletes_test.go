@@ -12,7 +12,7 @@ import (
 
 func TestARewriteDeletesKeysOnlyFromTheRunsBeforeEachDelete(t *testing.T) {
 	merger := format.Merger(sstable.Format).(worker.Capable)
-	if !slices.Equal(merger.Capabilities(), []string{"sstable+delete"}) {
+	if !slices.Equal(merger.Capabilities(), []string{"sstable+delete", "sstable+slices"}) {
 		t.Error(merger.Capabilities())
 	}
 	for rule, want := range map[tampv1.MergeRule]string{newestWins: "a2 c2 cc0 d1 f2 ", appendOnly: "a0 a2 c1 c2 cc0 d0 d1 f2 "} {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/quarrystone/tamp/format/internal/merging"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -38,6 +39,13 @@ func (r *Row) Hash() uint64 {
 	// Without a step that is not linear, a sum would not notice two rows trading values.
 	hi, lo := bits.Mul64(h, 0x9e3779b97f4a7c15)
 	return hi ^ lo
+}
+
+func (r *Row) sum(hash uint64) merging.Sum {
+	if r.Deleted {
+		return merging.Sum{Rows: 1, Tombstones: 1, Digest: hash}
+	}
+	return merging.Sum{Rows: 1, Digest: hash}
 }
 
 // Format is a kind of file.

@@ -18,10 +18,17 @@ const (
 	maxWindow       = 1 << 20
 	allWindowsBytes = 16 << 20
 	// A seek reads a little here and there, so its requests start smaller.
-	seekBytes = 16 << 10
+	seekBytes, sliceSeekBytes = 16 << 10, 64 << 10
 	// Enough for a scan of data, beside the index and footer that it looks back at.
 	maxWindows = 3
 )
+
+func (s *source) leastSeek() int64 {
+	if s.isJob {
+		return sliceSeekBytes
+	}
+	return seekBytes
+}
 
 func windowFor(runs int) int64 { return min(max(allWindowsBytes/int64(runs), minWindow), maxWindow) }
 
@@ -57,6 +64,8 @@ type object struct {
 	// verifier has been given the bytes before verified. It is nil if there is nothing, or nothing more, to check.
 	verifier *worker.Verifier
 	verified int64
+	// The format has said that it will read the bytes from aheadStart up to aheadEnd.
+	aheadStart, aheadEnd int64
 	// failure is kept because a format may wrap, replace or swallow it.
 	failure error
 }
@@ -90,7 +99,7 @@ func (c *cursor) openObject(file *tampv1.File, partial bool) (*object, error) {
 	}
 	var err error
 	if partial {
-		o.leastBytes = seekBytes
+		o.leastBytes = c.leastSeek()
 	} else if o.verifier, err = c.task.NewVerifier(c.ctx, file); err != nil {
 		return nil, err
 	}
@@ -129,6 +138,13 @@ func (o *object) ReadAt(p []byte, offset int64) (int, error) {
 		n += copy(p[n:], w.data[at-w.offset:])
 	}
 	return n, nil
+}
+
+// WillRead implements [Prefetcher].
+func (o *object) WillRead(start, end int64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.aheadStart, o.aheadEnd = start, end
 }
 
 // verify compares the whole file with its checksum. A format that has read it from start to end leaves little to fetch.
@@ -203,6 +219,8 @@ func (o *object) requestBytes(w *window, want int64) int64 {
 	at, inSequence := w.end(), w.end()-w.start
 	length := max(want, o.leastBytes)
 	switch {
+	case o.partial && o.aheadStart <= at && at < o.aheadEnd:
+		length = max(want, o.aheadEnd-at)
 	case o.partial:
 		// A seek may end at any time, so it asks for little more than it has shown that it needs.
 		length = max(length, inSequence/8)

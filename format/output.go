@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 
 	"github.com/quarrystone/tamp/format/internal/merging"
@@ -20,7 +19,7 @@ type RunWriter struct {
 	codec    Codec
 	ledger   *merging.Ledger
 	uploader *merging.Uploader
-	// readsBack is set if each file is read again before it is uploaded.
+	// readsBack is set if each file is decoded again before it is uploaded. One with copied blocks is always read again.
 	readsBack bool
 	// waitsLater is set if EndRun leaves the run's uploads running.
 	waitsLater bool
@@ -32,6 +31,9 @@ type RunWriter struct {
 	files  []*tampv1.File
 	out    *worker.Output
 	writer Writer
+	// blocks is the same writer, if it takes blocks. copies are those that it has taken.
+	blocks BlockWriter
+	copies merging.Copies
 }
 
 // NewRunWriter returns a writer of files under a task's lease. For an ingest, make the task with
@@ -70,28 +72,45 @@ func (w *RunWriter) add(row *Row, hash uint64) error {
 	if len(row.Key) > MaxKeyBytes {
 		return fmt.Errorf("key %.80q has %d bytes, and the limit is %d", row.Key, len(row.Key), MaxKeyBytes)
 	}
-	if w.out != nil {
-		if last := w.ledger.LastKey(); !w.ledger.AllowsInRun(bytes.Compare(row.Key, last)) {
-			return fmt.Errorf("key %.80q does not sort after %.80q: sort the rows, and give a newest-wins table each key once", row.Key, last)
+	if err := w.openFileFor(row.Key); err != nil {
+		return err
+	}
+	w.fileHides, w.nextHides = w.fileHides || w.nextHides, false
+	w.ledger.Keep(row.Key, row.Key, row.sum(hash))
+	if w.blocks != nil {
+		return w.blocks.AddHashed(row, hash)
+	}
+	return w.writer.Add(row)
+}
+
+// addBlock appends a block whose rows are all to be kept, unless the format's writer declines it.
+func (w *RunWriter) addBlock(block *Block, stored StoredBlock) (added bool, err error) {
+	if err := w.openFileFor(block.First); err != nil || w.blocks == nil {
+		return false, err
+	}
+	if added, err = w.blocks.AddBlock(block, stored); added {
+		w.ledger.Keep(block.First, block.Last, block.Sum)
+		w.copies.Note(block)
+	}
+	return added, err
+}
+
+// openFileFor makes sure that the open file is the one for the next key.
+func (w *RunWriter) openFileFor(key []byte) error {
+	if w.ledger.HasOpenFile() {
+		if last := w.ledger.LastKey(); !w.ledger.AllowsInRun(bytes.Compare(key, last)) {
+			return fmt.Errorf("key %.80q does not sort after %.80q: sort the rows, and give a newest-wins table each key once", key, last)
 		}
-		if w.ledger.EndsBefore(row.Key, w.writer.Size()) {
+		if w.ledger.EndsBefore(key, w.writer.Size()) {
 			if err := w.endFile(w.uploader.Start); err != nil {
 				return err
 			}
 		}
 	}
 	if w.out == nil {
-		if err := w.startFile(); err != nil {
-			return err
-		}
+		return w.startFile()
 	}
-	w.fileHides, w.nextHides = w.fileHides || w.nextHides, false
-	sum := merging.Sum{Rows: 1, Digest: hash}
-	if row.Deleted {
-		sum.Tombstones = 1
-	}
-	w.ledger.Keep(row.Key, row.Key, sum)
-	return w.writer.Add(row)
+	return nil
 }
 
 func (w *RunWriter) startFile() (err error) {
@@ -100,7 +119,8 @@ func (w *RunWriter) startFile() (err error) {
 		out.Close()
 		return err
 	}
-	w.out = out
+	w.out, w.copies = out, merging.Copies{}
+	w.blocks, _ = w.writer.(BlockWriter)
 	return nil
 }
 
@@ -112,7 +132,7 @@ func (w *RunWriter) endFile(store func(*tampv1.File, merging.Upload) error) erro
 		file.Tombstones, w.fileHides = nil, false
 	}
 	err := w.writer.Close()
-	if err == nil && w.readsBack {
+	if err == nil && (w.readsBack || w.copies.Len() > 0) {
 		err = merging.BlameWriter(w.readBack(out, file))
 	}
 	if err != nil {
@@ -128,29 +148,6 @@ func (w *RunWriter) endFile(store func(*tampv1.File, merging.Upload) error) erro
 func (w *RunWriter) UploadInBackground(limit int) (wait func() error) {
 	w.uploader.Limit, w.waitsLater = limit, true
 	return w.uploader.Wait
-}
-
-// readBack requires a finished file to hold the rows that were added to it.
-func (w *RunWriter) readBack(out *worker.Output, file *tampv1.File) (err error) {
-	defer survive(&err)
-	reader, err := w.codec.NewReader(out, out.Size())
-	if err != nil {
-		return err
-	}
-	defer reader.Close()
-	found := &tampv1.File{MinKey: file.MinKey, Digest: new(uint64)}
-	for row := new(Row); ; found.Rows++ {
-		if err := reader.Next(row); err == io.EOF { //nolint:errorlint // An EOF that is wrapped means a file cut short.
-			return CheckFile(file, found)
-		} else if err != nil {
-			return err
-		}
-		if bytes.Compare(row.Key, found.MaxKey) < 0 {
-			return fmt.Errorf("row %d is out of key order", found.Rows+1)
-		}
-		found.MaxKey = append(found.MaxKey[:0], row.Key...)
-		*found.Digest += row.Hash()
-	}
 }
 
 // EndRun returns the run's files once all are in the store. A later Add starts another run.

@@ -75,8 +75,8 @@ func (s source) scanRuns(runs []*tampv1.Run, dropTombstones bool, emit func(*Row
 }
 
 func (s source) newScan(dropTombstones bool) *merge {
-	s.rule.DropsTombstones = dropTombstones
-	return &merge{source: s, width: maxOpening, ledger: &merging.Ledger{}}
+	s.rule.DropsTombstones, s.ledger = dropTombstones, &merging.Ledger{}
+	return &merge{source: s, width: maxOpening}
 }
 
 func (s source) onlyWanted(emit func(*Row) error) func(*Row, uint64) error {

@@ -1,6 +1,7 @@
 package format
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 
@@ -101,6 +102,26 @@ func (t *tournament) replay() {
 		p = player{p.code ^ codes, p.cursor ^ cursors}
 	}
 	nodes[0] = p
+}
+
+// othersFollow reports whether every other cursor's key is above a key. The least of them is among those that lost to the winner.
+func (t *tournament) othersFollow(key []byte) bool {
+	for node := (len(t.nodes) + t.nodes[0].cursor) / 2; node > 0; node /= 2 {
+		if other := &t.cursors[t.nodes[node].cursor]; !other.done && bytes.Compare(other.lastKey, key) <= 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// rebase follows the winner's leap to a key that all the others follow. That key becomes the base of those that lost to it.
+func (t *tournament) rebase() {
+	base := t.winner().lastKey
+	for node := (len(t.nodes) + t.nodes[0].cursor) / 2; node > 0; node /= 2 {
+		if other := &t.cursors[t.nodes[node].cursor]; !other.done {
+			t.nodes[node].code = codeOf(other.lastKey, prefix.Shared(other.lastKey, base))
+		}
+	}
 }
 
 // breakTie orders two players with equal codes by their keys, and gives the loser the winner as its base.

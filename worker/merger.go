@@ -67,6 +67,10 @@ type Result struct {
 	Drops *tampv1.Drops
 	// Unchanged may take the place of both, if no row passes any of the job's deletes.
 	Unchanged bool
+	// Shares are for a job with a slice: the rows that were read from each shared input, in the job's order. See [tampv1.Slice].
+	Shares []*tampv1.Share
+	// DividingKeys are the whole result of a job whose slice has DivideInto.
+	DividingKeys [][]byte
 }
 
 // Store is what a worker needs of an object store. It is used concurrently.

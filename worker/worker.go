@@ -145,7 +145,7 @@ func (w *worker) serve(running, working context.Context, slot *client.Slot) erro
 		if w.gate.open() {
 			w.Logger.Info("a merge worked; no longer holding back")
 		}
-		commit := &tampv1.CommitRequest{Drops: result.Drops, Unchanged: result.Unchanged}
+		commit := &tampv1.CommitRequest{Drops: result.Drops, Unchanged: result.Unchanged, Shares: result.Shares, DividingKeys: result.DividingKeys}
 		if len(result.Files) > 0 {
 			commit.Runs = []*tampv1.Run{{Files: result.Files}}
 		}

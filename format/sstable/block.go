@@ -34,14 +34,29 @@ func resized(buffer []byte, n int) []byte { return slices.Grow(buffer[:0], n)[:n
 
 // hold asks a merge's budget for buffers that are larger than usual.
 func (t *table) hold(bytes int) error {
-	if budgeted, ok := t.file.(format.Budgeted); ok && bytes > maxPooledBytes {
-		return budgeted.Hold(int64(bytes))
+	if budgeted, ok := t.file.(format.Budgeted); ok && t.kept+bytes > maxPooledBytes {
+		return budgeted.Hold(int64(t.kept + bytes))
 	}
 	return nil
 }
 
+// keep counts memory that lasts as long as the reader.
+func (t *table) keep(bytes int) error {
+	t.kept += bytes
+	return t.hold(0)
+}
+
 // readBlock returns a block's contents, checked and decompressed. They last until the buffer is used again.
 func (t *table) readBlock(at block.Handle, buffer *blockBuffer) ([]byte, error) {
+	stored, err := t.readStored(at, buffer)
+	if err != nil {
+		return nil, err
+	}
+	return t.decompress(stored, buffer)
+}
+
+// readStored returns a block with its trailer, whose checksum it has compared.
+func (t *table) readStored(at block.Handle, buffer *blockBuffer) ([]byte, error) {
 	if at.Length > maxBlockBytes || at.Offset > uint64(t.size) || at.Offset+at.Length+block.TrailerLen > uint64(t.size) {
 		return nil, fmt.Errorf("it names a block of %d bytes at %d, which is too large or beyond its end", at.Length, at.Offset)
 	}
@@ -52,10 +67,12 @@ func (t *table) readBlock(at block.Handle, buffer *blockBuffer) ([]byte, error) 
 	if err := t.readAt(buffer.stored, int64(at.Offset)); err != nil {
 		return nil, err
 	}
-	if err := block.ValidateChecksum(t.checksum, buffer.stored, at); err != nil {
-		return nil, err
-	}
-	stored, method := buffer.stored[:at.Length], block.CompressionIndicator(buffer.stored[at.Length])
+	return buffer.stored, block.ValidateChecksum(t.checksum, buffer.stored, at)
+}
+
+func (t *table) decompress(withTrailer []byte, buffer *blockBuffer) ([]byte, error) {
+	end := len(withTrailer) - block.TrailerLen
+	stored, method := withTrailer[:end], block.CompressionIndicator(withTrailer[end])
 	switch method {
 	case block.NoCompressionIndicator:
 		return stored, nil
@@ -133,4 +150,16 @@ func (e *blockEntries) next() error {
 	}
 	e.key, e.value, e.rest = append(e.key[:shared], rest[:own]...), rest[own:own+value], rest[own+value:]
 	return nil
+}
+
+// nextHandle reads an entry of an index. Its key is at or after every key of its block, and at or before every key of the next.
+func (e *blockEntries) nextHandle() (key []byte, at block.Handle, err error) {
+	if err := e.next(); err != nil {
+		return nil, at, err
+	}
+	at, n := block.DecodeHandle(e.value)
+	if n == 0 || len(e.key) < trailerBytes {
+		return nil, at, errMalformedBlock
+	}
+	return e.key[:len(e.key)-trailerBytes], at, nil
 }

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+
 	"github.com/quarrystone/tamp/format"
 )
 
@@ -30,6 +32,10 @@ func compressionOf(profile string) compression {
 
 func (c compression) profile() string {
 	return [...]string{noCompression: "NoCompression", snappyCompression: "Snappy", zstdCompression: "ZSTD"}[c]
+}
+
+func (c compression) indicator() block.CompressionIndicator {
+	return [...]block.CompressionIndicator{snappyCompression: block.SnappyCompressionIndicator, zstdCompression: block.ZstdCompressionIndicator}[c]
 }
 
 const (
@@ -59,7 +65,12 @@ func (c *choices) learn(t *table, rows format.Reader) (format.Reader, error) {
 		if !t.byEngine && t.filterBits == 0 {
 			filter = nil // An older merge entered only whole keys.
 		}
-		rows, bits = &filteredReader{rows, &inputFilter{filter}}, t.bitsPerKey()
+		if plain, ok := rows.(*rowReader); ok {
+			plain.filter = &inputFilter{filter}
+		} else {
+			rows = &filteredReader{rows, &inputFilter{filter}}
+		}
+		bits = t.bitsPerKey()
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -27,7 +27,7 @@ func (f *inputFilter) admits(key []byte) bool {
 	return f == nil || f.block == nil || bloom.FilterPolicy(usualBloomBits).MayContain(sstable.TableFilter, f.block, key)
 }
 
-// A filteredReader reads a file that has a filter.
+// A filteredReader gives the rows of a [pebbleReader] their origin.
 type filteredReader struct {
 	format.Reader
 	filter *inputFilter

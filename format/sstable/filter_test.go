@@ -124,3 +124,32 @@ func TestAFilterThatWouldNeedTooManyPrefixesIsLeftOut(t *testing.T) {
 		}
 	}
 }
+
+func TestTheKeysOfCopiedBlocksAreInTheFilter(t *testing.T) {
+	e := newEngine(t, splitsAtAt)
+	var keys []string
+	for i := range 6000 {
+		keys = append(keys, fmt.Sprintf("k%04d", i))
+		must(0, e.Set([]byte(keys[i]), fmt.Appendf(nil, "%050d", i*i), pebble.NoSync))
+	}
+	e.flush(t)
+	e.mergeAndSeek(t, keys...)
+	first := bytes.Clone(e.store.Object("merged"))
+	// These have no filter of their own, and their blocks are copied before and after those that have one.
+	for _, stem := range []string{"a", "z"} {
+		var rows []format.Row
+		for i := range 500 {
+			keys = append(keys, fmt.Sprintf("%s%03d@1", stem, i))
+			rows = append(rows, format.Row{Key: []byte(keys[len(keys)-1]), Value: fmt.Appendf(nil, "%0200d", i)})
+		}
+		if run := written(t, e.store, spec, rows...); stem == "a" {
+			e.runs[0].Files = slices.Concat(run.Files, e.runs[0].Files)
+		} else {
+			e.runs = append(e.runs, run)
+		}
+		e.mergeAndSeek(t, keys...)
+		if !bytes.Contains(e.store.Object("merged"), first[len(first)/4:len(first)/2]) {
+			t.Error("the blocks were not copied")
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -102,6 +103,23 @@ func FuzzWrittenFiles(f *testing.F) {
 		damaged[len(damaged)-1-random.IntN(1+random.IntN(len(damaged)))] ^= byte(3 + 2*random.IntN(126))
 		if got, err := readAll(newReader, damaged); err == nil && !sameRows(got, rows) {
 			t.Fatalf("a damaged file gave %d rows of %d, or others, and no error", len(got), len(rows))
+		}
+	})
+}
+
+func FuzzDescriptions(f *testing.F) {
+	sound := description{Block: format.Block{First: []byte("abd")}, plainBytes: 100}
+	sound.Rows = 3
+	f.Add(sound.appendTo(nil, []byte("abc")))
+	f.Add([]byte("\x01\x00\x00\x09\x00\x00\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		got := description{Block: format.Block{Last: []byte("abc")}}
+		if _, err := got.decode(data); err != nil {
+			return
+		}
+		again := description{Block: format.Block{Last: got.Last}}
+		if rest, err := again.decode(got.appendTo(nil, got.Last)); err != nil || len(rest) > 0 || !reflect.DeepEqual(got, again) {
+			t.Fatalf("%+v became %+v: %v", got, again, err)
 		}
 	})
 }

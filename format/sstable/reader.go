@@ -36,61 +36,70 @@ func newReader(t *table, keys format.KeyRange) (format.Reader, error) {
 func (t *table) hasPlainRows() bool { return t.version < versionColumns && !t.hasValueBlocks }
 
 func newRowReader(t *table, keys format.KeyRange) (*rowReader, error) {
-	r := &rowReader{table: t, buffer: readBuffers.Get().(*blockBuffer)}
-	var err error
-	if r.blocks, err = r.indexed(t.index, keys); err != nil || !t.hasTwoLevels {
-		return r, err
+	r := &rowReader{table: t}
+	if err := t.visitBlocks(keys, func(_ []byte, at block.Handle) { r.blocks = append(r.blocks, at) }); err != nil {
+		return nil, err
 	}
-	partitions := r.blocks
-	r.blocks = nil
-	for _, partition := range partitions {
-		blocks, err := r.indexed(partition, keys)
-		if err != nil {
-			return nil, err
-		}
-		r.blocks = append(r.blocks, blocks...)
-	}
+	r.buffer = readBuffers.Get().(*blockBuffer)
 	return r, nil
 }
 
 var readBuffers = sync.Pool{New: func() any { return new(blockBuffer) }}
 
+func (b *blockBuffer) release() {
+	if b != nil && cap(b.stored)+cap(b.plain) <= maxPooledBytes {
+		readBuffers.Put(b)
+	}
+}
+
 type rowReader struct {
 	table  *table
 	buffer *blockBuffer
-	// blocks are those not yet read.
-	blocks  []block.Handle
-	entries blockEntries
+	// blocks are those not yet begun. isLoaded is set if the buffer has the first.
+	blocks   []block.Handle
+	isLoaded bool
+	entries  blockEntries
+	// filter is set if the file has one, and is a merge's input.
+	filter *inputFilter
 }
 
-// indexed returns the blocks of an index that may hold keys of the range. An entry's key is at or after every key
-// of its block, and at or before every key of the next.
-func (r *rowReader) indexed(index block.Handle, keys format.KeyRange) (blocks []block.Handle, err error) {
-	data, err := r.table.readBlock(index, r.buffer)
+// visitBlocks visits the data blocks that may hold keys of a range, each with its key in the index.
+func (t *table) visitBlocks(keys format.KeyRange, visit func(last []byte, at block.Handle)) error {
+	if !t.hasTwoLevels {
+		return t.visitIndex(t.index, keys, visit)
+	}
+	var partitions []block.Handle
+	err := t.visitIndex(t.index, keys, func(_ []byte, at block.Handle) { partitions = append(partitions, at) })
+	for i := 0; i < len(partitions) && err == nil; i++ {
+		err = t.visitIndex(partitions[i], keys, visit)
+	}
+	return err
+}
+
+func (t *table) visitIndex(index block.Handle, keys format.KeyRange, visit func(last []byte, at block.Handle)) error {
+	buffer := readBuffers.Get().(*blockBuffer)
+	defer buffer.release()
+	data, err := t.readBlock(index, buffer)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	var entries blockEntries
 	if err := entries.reset(data); err != nil {
-		return nil, err
+		return err
 	}
 	for entries.more() {
-		if err := entries.next(); err != nil {
-			return nil, err
+		last, handle, err := entries.nextHandle()
+		if err != nil {
+			return err
 		}
-		handle, n := block.DecodeHandle(entries.value)
-		if n == 0 || len(entries.key) < trailerBytes {
-			return nil, errMalformedBlock
-		}
-		last := entries.key[:len(entries.key)-trailerBytes]
 		if bytes.Compare(last, keys.Min) >= 0 {
-			blocks = append(blocks, handle)
+			visit(last, handle)
 		}
 		if keys.Max != nil && bytes.Compare(last, keys.Max) > 0 {
 			break
 		}
 	}
-	return blocks, nil
+	return nil
 }
 
 func (r *rowReader) Next(row *format.Row) error {
@@ -123,7 +132,7 @@ func (r *rowReader) Next(row *format.Row) error {
 		value = value[1:]
 	}
 	// An sstable keeps a key's versions newest first.
-	row.Key, row.Value, row.Deleted, row.Older, row.Origin = key[:end], value, deleted, true, nil
+	row.Key, row.Value, row.Deleted, row.Older, row.Origin = key[:end], value, deleted, true, r.filter
 	return nil
 }
 
@@ -131,18 +140,33 @@ func (r *rowReader) nextBlock() error {
 	if len(r.blocks) == 0 {
 		return io.EOF
 	}
-	data, err := r.table.readBlock(r.blocks[0], r.buffer)
+	stored, err := r.nextStored()
 	if err != nil {
 		return err
 	}
-	r.blocks = r.blocks[1:]
+	data, err := r.table.decompress(stored, r.buffer)
+	if err != nil {
+		return err
+	}
+	r.SkipBlock()
 	return r.entries.reset(data)
 }
 
-func (r *rowReader) Close() error {
-	if r.buffer != nil && cap(r.buffer.stored)+cap(r.buffer.plain) <= maxPooledBytes {
-		readBuffers.Put(r.buffer)
+// nextStored reads the next block only once, since a merge's file cannot go back without another request.
+func (r *rowReader) nextStored() ([]byte, error) {
+	if !r.isLoaded {
+		if _, err := r.table.readStored(r.blocks[0], r.buffer); err != nil {
+			return nil, err
+		}
+		r.isLoaded = true
 	}
+	return r.buffer.stored, nil
+}
+
+func (r *rowReader) SkipBlock() { r.blocks, r.isLoaded = r.blocks[1:], false }
+
+func (r *rowReader) Close() error {
+	r.buffer.release()
 	*r = rowReader{}
 	return nil
 }

@@ -5,11 +5,14 @@
 // a run's position says which is newer. In outputs they are zero, except among an append-only table's
 // rows with the same key, where they count down, as Pebble's order requires.
 //
-// A merge's outputs keep the compression and the Bloom filters of its inputs.
+// A merge's outputs keep the compression and the Bloom filters of its inputs. It copies the blocks that no other
+// input reaches, from files that this package wrote.
 package sstable
 
 import (
 	"io"
+
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 
 	"github.com/quarrystone/tamp/format"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -53,6 +56,38 @@ func (c *codec) NewReader(file io.ReaderAt, size int64) (format.Reader, error) {
 	return c.inputs.learn(t, rows)
 }
 
+// NewInputReader implements [format.InputOpener].
+func (c *codec) NewInputReader(file io.ReaderAt, size int64, keys format.KeyRange) (format.Reader, error) {
+	t, err := openTable(file, size)
+	if err != nil {
+		return nil, err
+	}
+	if (keys.Min != nil || keys.Max != nil) && t.versionInDoubt() {
+		return nil, format.ErrCannotSeek
+	}
+	reader, err := newReader(t, keys)
+	if err == nil {
+		reader, err = c.inputs.learn(t, reader)
+	}
+	rows, plain := reader.(*rowReader)
+	if err != nil || !plain || len(rows.blocks) == 0 {
+		return reader, err
+	}
+	if ahead, ok := file.(format.Prefetcher); ok {
+		last := rows.blocks[len(rows.blocks)-1]
+		ahead.WillRead(int64(rows.blocks[0].Offset), int64(last.Offset+last.Length+block.TrailerLen))
+	}
+	if !t.hasCopiableBlocks() {
+		return rows, nil
+	}
+	return newBlockReader(rows)
+}
+
+// hasCopiableBlocks reports whether a file's blocks are described, and are laid out as those of an output.
+func (t *table) hasCopiableBlocks() bool {
+	return t.descriptions.Length > 0 && t.version <= writtenVersion && t.checksum == block.ChecksumTypeCRC32c && !t.hasTwoLevels
+}
+
 // NewRangeReader finds its place by the index. It does not ask a Bloom filter, which is often larger than
 // the blocks that it would spare.
 func (c *codec) NewRangeReader(file io.ReaderAt, size int64, keys format.KeyRange) (format.Reader, error) {
@@ -64,6 +99,18 @@ func (c *codec) NewRangeReader(file io.ReaderAt, size int64, keys format.KeyRang
 		return nil, format.ErrCannotSeek
 	}
 	return newReader(t, keys)
+}
+
+// Survey implements [format.Surveyor] by a file's index.
+func (*codec) Survey(file io.ReaderAt, size int64, visit func(key []byte, bytes uint64)) error {
+	t, err := openTable(file, size)
+	if err != nil {
+		return err
+	}
+	if t.version >= versionColumns {
+		return format.ErrCannotSeek
+	}
+	return t.visitBlocks(format.KeyRange{}, func(last []byte, at block.Handle) { visit(last, at.Length) })
 }
 
 func (c *codec) NewWriter(file io.Writer) (format.Writer, error) { return newWriter(file, c), nil }

@@ -54,11 +54,15 @@ type table struct {
 	version      uint32
 	checksum     block.ChecksumType
 	index, bloom block.Handle
+	// descriptions is zero unless this package wrote the file, and it has several blocks.
+	descriptions block.Handle
+	// kept is the memory that its reader holds beside one block.
+	kept int
 
-	rows        uint64
-	filterBits  uint64
-	compression string
-	merger      string
+	rows, keyBytes, valueBytes uint64
+	filterBits                 uint64
+	compression                string
+	merger                     string
 	// hasTwoLevels says that the index names blocks of the index, and hasValueBlocks that some values are stored apart from their keys.
 	hasTwoLevels, hasValueBlocks bool
 	// byEngine is set by a property that Pebble and RocksDB always write, and this package never does.
@@ -80,6 +84,8 @@ func openTable(file io.ReaderAt, size int64) (*table, error) {
 			properties, _ = block.DecodeHandle(value)
 		case bloomName:
 			t.bloom, _ = block.DecodeHandle(value)
+		case descriptionsName:
+			t.descriptions, _ = block.DecodeHandle(value)
 		case "rocksdb.range_del", "rocksdb.range_del2":
 			return unsupported("it has range deletions") // Older writers did not count them in a property.
 		}
@@ -205,6 +211,10 @@ func (t *table) noteProperty(name, value []byte) error {
 		t.filterBits = number
 	case "rocksdb.num.entries":
 		t.rows = number
+	case "rocksdb.raw.key.size":
+		t.keyBytes = number
+	case "rocksdb.raw.value.size":
+		t.valueBytes = number
 	case "rocksdb.compression":
 		t.compression = string(value)
 	case "rocksdb.merge.operator":

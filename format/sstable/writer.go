@@ -1,9 +1,9 @@
 package sstable
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -30,7 +30,7 @@ const (
 	firstOfKey = 1 << 40
 )
 
-// A writer makes a file of data blocks, a filter if it has one, an index, properties, the metaindex and the footer.
+// A writer makes a file of data blocks, a filter if it has one, an index, descriptions of the blocks, properties, the metaindex and the footer.
 // Pebble's writer costs several times as much, and panics if a block ends with the empty key.
 type writer struct {
 	*writeBuffers
@@ -40,8 +40,13 @@ type writer struct {
 	// filter is nil until an input has one.
 	filter  *outputFilter
 	written uint64
-	err     error
+	// lastChecksum is that of the last block that was encoded.
+	lastChecksum uint32
+	err          error
 
+	hasCopies bool
+	// endAt is the size at which the open block ends.
+	endAt int
 	// trailer is that of the last row.
 	trailer                       uint64
 	blocks                        []block.Handle
@@ -52,12 +57,16 @@ type writer struct {
 type writeBuffers struct {
 	data, index blockBuilder
 	compressed  []byte
+	// open describes the open block, and descriptions those before it.
+	open         description
+	descriptions []byte
 }
 
 var writeBufferPool = sync.Pool{New: func() any { return new(writeBuffers) }}
 
 func newWriter(file io.Writer, c *codec) *writer {
-	w := &writer{writeBuffers: writeBufferPool.Get().(*writeBuffers), file: file, codec: c}
+	w := &writer{writeBuffers: writeBufferPool.Get().(*writeBuffers), file: file, codec: c, endAt: c.blockBytes}
+	w.open, w.descriptions, w.index.lastKey = description{Block: format.Block{First: w.open.First}}, w.descriptions[:0], w.index.lastKey[:0]
 	w.data.start(rowsPerRestart)
 	w.index.start(1)
 	if _, bits := c.inputs.forOutput(); bits > 0 {
@@ -89,28 +98,51 @@ func (w *writer) startFilterLate() error {
 	return nil
 }
 
-func (w *writer) Add(row *format.Row) error {
+func (w *writer) Add(row *format.Row) error { return w.AddHashed(row, row.Hash()) }
+
+// numberLastRow comes before a row that repeats the last key. A key's only row has no sequence number, as a database
+// demands of what it ingests, so it gets one now.
+func (w *writer) numberLastRow() {
+	switch {
+	case w.trailer>>8 != 0:
+	case len(w.data.bytes) == 0:
+		w.err = cmp.Or(w.err, errors.New("a key repeats the last of a block that was copied"))
+	default:
+		w.trailer |= firstOfKey << 8
+		w.data.setLastTrailer(w.trailer)
+		w.open.Repeats = true
+	}
+}
+
+// AddHashed implements [format.BlockWriter].
+func (w *writer) AddHashed(row *format.Row, hash uint64) error {
 	var sequence uint64
-	if w.codec.appendOnly && w.rows > 0 && bytes.Equal(row.Key, w.data.lastKey) {
-		// A key's only row has no sequence number, as a database demands of what it ingests. It gets one when a second follows.
-		if w.trailer>>8 == 0 {
-			w.trailer |= firstOfKey << 8
-			w.data.setLastTrailer(w.trailer)
-		}
+	if w.repeatsLast(row.Key) {
+		w.numberLastRow()
 		sequence = w.trailer>>8 - 1
 	}
 	from, _ := row.Origin.(*inputFilter)
 	if from != nil && w.filter == nil {
 		w.err = cmp.Or(w.startFilterLate(), w.err)
 	}
-	if open := len(w.data.bytes); open >= w.codec.blockBytes || open > 0 && open+len(row.Value) > maxPooledBytes {
+	if open := len(w.data.bytes); open >= w.endAt || open > 0 && open+len(row.Value) > maxPooledBytes {
 		w.endDataBlock()
 	}
+	if w.open.Rows == 0 {
+		w.open.First = append(w.open.First[:0], row.Key...)
+		if sequence != 0 {
+			w.open.earlierRows = firstOfKey - sequence
+		}
+	}
+	w.open.Rows++
+	w.open.Digest += hash
+	w.open.Repeats = w.open.Repeats || sequence != 0
 	value := row.Value
 	w.trailer = sequence<<8 | kindSet
 	if row.Deleted {
 		w.trailer, value = sequence<<8|kindDelete, nil
 		w.tombstones++
+		w.open.Tombstones++
 		w.tombstoneKeyBytes += uint64(len(row.Key))
 	}
 	w.data.add(row.Key, trailerBytes, w.trailer, value)
@@ -123,17 +155,26 @@ func (w *writer) Add(row *format.Row) error {
 	return w.err
 }
 
-// endDataBlock writes the block, and enters it in the index under its last key.
 func (w *writer) endDataBlock() {
 	w.method, _ = w.codec.inputs.forOutput()
-	handle := w.writeBlock(w.data.finish(), w.method)
-	w.index.add(w.data.lastKey, trailerBytes, w.trailer, appendHandle(nil, handle))
+	plain := w.data.finish()
+	handle := w.writeBlock(plain, w.method)
+	w.open.plainBytes, w.open.Checksum = uint64(len(plain)), w.lastChecksum
+	w.enter(handle, &w.open)
+	w.open, w.endAt = description{Block: format.Block{First: w.open.First}}, w.codec.blockBytes
 	w.data.start(rowsPerRestart)
+}
+
+// enter describes a data block that has been written, and puts it in the index under its last key.
+func (w *writer) enter(handle block.Handle, described *description) {
+	w.descriptions = described.appendTo(w.descriptions, w.index.lastKey)
+	var encoded [2 * binary.MaxVarintLen64]byte
+	w.index.add(w.data.lastKey, trailerBytes, w.trailer, appendHandle(encoded[:0], handle))
 	w.blocks = append(w.blocks, handle)
 }
 
 func (w *writer) Size() uint64 {
-	return w.written + uint64(len(w.data.bytes)+len(w.index.bytes)+w.filter.size())
+	return w.written + uint64(len(w.data.bytes)+len(w.index.bytes)+len(w.descriptions)+w.filter.size())
 }
 
 var zstdEncoder = sync.OnceValue(func() *zstd.Encoder {
@@ -165,8 +206,8 @@ func (w *writer) writeBlock(plain []byte, method compression) block.Handle {
 	}
 	handle := block.Handle{Offset: w.written, Length: uint64(len(stored))}
 	checksummer := block.Checksummer{Type: block.ChecksumTypeCRC32c}
-	checksum := checksummer.Checksum(stored, byte(indicator))
-	w.write(binary.LittleEndian.AppendUint32(append(stored, byte(indicator)), checksum))
+	w.lastChecksum = checksummer.Checksum(stored, byte(indicator))
+	w.write(binary.LittleEndian.AppendUint32(append(stored, byte(indicator)), w.lastChecksum))
 	return handle
 }
 
@@ -195,6 +236,10 @@ func (w *writer) Close() error {
 	}
 	plainIndex := w.index.finish()
 	index := w.writeBlock(plainIndex, w.method)
+	var descriptions block.Handle
+	if len(w.blocks) > 1 || w.hasCopies {
+		descriptions = w.writeBlock(w.descriptions, w.method)
+	}
 	properties := w.writeBlock(w.properties(dataBytes, filter.Length, uint64(len(plainIndex))), noCompression)
 
 	w.data.start(1)
@@ -202,6 +247,9 @@ func (w *writer) Close() error {
 		w.data.add([]byte(bloomName), 0, 0, appendHandle(nil, filter))
 	}
 	w.data.add([]byte(propertiesName), 0, 0, appendHandle(nil, properties))
+	if descriptions.Length > 0 {
+		w.data.add([]byte(descriptionsName), 0, 0, appendHandle(nil, descriptions))
+	}
 	metaindex := w.writeBlock(w.data.finish(), noCompression)
 
 	footer := make([]byte, footerBytes)
@@ -210,7 +258,7 @@ func (w *writer) Close() error {
 	copy(footer[footerBytes-8:], w.codec.inputs.magic())
 	w.write(footer)
 
-	if cap(w.data.bytes)+cap(w.index.bytes) <= maxPooledBytes {
+	if cap(w.data.bytes)+cap(w.index.bytes)+cap(w.descriptions) <= maxPooledBytes {
 		writeBufferPool.Put(w.writeBuffers)
 	}
 	w.writeBuffers = nil

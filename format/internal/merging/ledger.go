@@ -89,9 +89,11 @@ type Ledger struct {
 	// TargetBytes is the size at which a file ends.
 	TargetBytes uint64
 	// Slice has the keys that the job merges.
-	Slice Slice
-	kind  DigestKind
-	folds bool
+	Slice  Slice
+	kind   DigestKind
+	folds  bool
+	inputs []*tampv1.Run
+	shares shares
 	// cuts are those above every key that was kept.
 	cuts Cuts
 
@@ -106,13 +108,16 @@ type Ledger struct {
 func NewLedger(table *tampv1.TableSpec, job *tampv1.Job, kind DigestKind) *Ledger {
 	target := cmp.Or(table.GetPolicy().GetTargetFileBytes(), math.MaxInt64)
 	return &Ledger{
-		Rule: RuleOf(table, job), TargetBytes: min(target, math.MaxInt64),
-		kind: kind, folds: job.GetRewrite().GetFold() != nil, cuts: job.GetCutKeys(),
+		Rule: RuleOf(table, job), TargetBytes: min(target, math.MaxInt64), Slice: SliceOf(job),
+		inputs: job.GetInputs(), kind: kind, folds: job.GetRewrite().GetFold() != nil, cuts: job.GetCutKeys(),
 	}
 }
 
 // Cuts returns those that are above every key so far. The rows of one call to Keep must not span any.
 func (l *Ledger) Cuts() Cuts { return l.cuts }
+
+// HasOpenFile reports whether any rows were kept since the last file ended.
+func (l *Ledger) HasOpenFile() bool { return l.open.Rows > 0 }
 
 // LastKey returns the open file's last key. It lasts until the next call to Keep.
 func (l *Ledger) LastKey() []byte { return l.maxKey }
