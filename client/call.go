@@ -178,7 +178,7 @@ func (c *Client) capabilities(more ...string) []string {
 
 func (c *Client) beginCall(table string, capabilities ...string) *tampv1.Call {
 	capabilities = c.capabilities(capabilities...)
-	return &tampv1.Call{Request: &tampv1.Call_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: table, Capabilities: capabilities}}}
+	return &tampv1.Call{Request: &tampv1.Call_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: table, Capabilities: capabilities, Writer: c.writer}}}
 }
 
 func declineCall(session uint64, polls []uint64) *tampv1.Call {

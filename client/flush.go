@@ -4,35 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
-
-// BeginIngests is [Client.BeginIngest] for each of some tables. Those that need a call share its round trip.
-// An ingest is nil if it could not be begun, and the error joins the reasons. Use or close the others all the same.
-func (c *Client) BeginIngests(ctx context.Context, tables ...string) ([]*Ingest, error) {
-	ingests, failures := make([]*Ingest, len(tables)), make([]error, len(tables))
-	var waiting sync.WaitGroup
-	now, live := c.now(), ctx.Err() == nil
-	for i, table := range tables {
-		if live {
-			ingests[i] = c.blocks.beginAtOnce(ctx, table, now)
-		}
-		if ingests[i] != nil {
-			continue
-		}
-		waiting.Go(func() {
-			ingests[i], failures[i] = c.BeginIngest(ctx, table)
-			if failures[i] != nil {
-				failures[i] = fmt.Errorf("table %q: %w", table, failures[i])
-			}
-		})
-	}
-	waiting.Wait()
-	return ingests, errors.Join(failures...)
-}
 
 // FlushPart is one ingest's commit in a flush.
 type FlushPart struct {

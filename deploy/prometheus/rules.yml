@@ -58,6 +58,18 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The backlog is large, and growing.", runbook: "runbook.md#the-backlog-grows"}
 
+      - alert: TampWritersWait
+        expr: sum by (job) (max_over_time(tamp_waiting_writers[2m])) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Writers are being slowed, since merges are behind.", runbook: "runbook.md#writers-wait"}
+
+      - alert: TampCellIsDeep
+        expr: max by (job) (tamp_deepest_cell_runs) > 2000
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "A read of some cell opens thousands of runs.", runbook: "runbook.md#the-backlog-grows"}
+
       # The oldest garbage is overdue and not getting younger. A pin may do that for an hour, by default.
       - alert: TampGarbagePilesUp
         expr: >

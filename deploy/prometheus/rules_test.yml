@@ -12,6 +12,8 @@ tests:
       - {series: 'tamp_backlog_runs{job="tamp",instance="n1",shard="0"}', values: 50000-10x120}
       - {series: 'tamp_ready_jobs{job="tamp",instance="n1",shard="0",format="f"}', values: 5000-1x120}
       - {series: 'tamp_running_jobs{job="tamp",instance="n1",shard="0"}', values: 8x120}
+      - {series: 'tamp_waiting_writers{job="tamp",instance="n1",shard="0"}', values: 0x105 2x3 0x12}
+      - {series: 'tamp_deepest_cell_runs{job="tamp",instance="n1",shard="0"}', values: 400x120}
       - {series: 'tamp_garbage_overdue_seconds{job="tamp",instance="n1",shard="0"}', values: 30-0.1x120}
       - {series: 'tamp_garbage_lag_seconds{job="tamp",instance="n1",shard="0"}', values: 9x105 3000 9x14}
       - {series: 'tamp_backup_due_timestamp_seconds{job="tamp",instance="n1",shard="0"}', values: 3600x61 7200x60}
@@ -63,6 +65,8 @@ tests:
       - {series: 'tamp_garbage_overdue_seconds{job="tamp",instance="n2",shard="0"}', values: _x60 1x60}
       - {series: 'tamp_garbage_lag_seconds{job="tamp",instance="n1",shard="0"}', values: 0+60x104 stale}
       - {series: 'tamp_garbage_lag_seconds{job="tamp",instance="n2",shard="0"}', values: _x105 0+60x15}
+      - {series: 'tamp_waiting_writers{job="tamp",instance="n1",shard="0"}', values: 3x120}
+      - {series: 'tamp_deepest_cell_runs{job="tamp",instance="n1",shard="0"}', values: 5000x120}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 110m
@@ -73,6 +77,8 @@ tests:
           - {labels: '{alertname="TampReplicaLags"}', value: 1}
           - {labels: '{alertname="TampJobKeepsFailing"}', value: 1}
           - {labels: '{alertname="TampBacklogGrows"}', value: 1}
+          - {labels: '{alertname="TampWritersWait"}', value: 1}
+          - {labels: '{alertname="TampCellIsDeep"}', value: 1}
           - {labels: '{alertname="TampGarbagePilesUp"}', value: 1}
           - {labels: '{alertname="TampDeletingFallsBehind"}', value: 1}
           - {labels: '{alertname="TampGarbageIsHeld"}', value: 1}

@@ -109,6 +109,8 @@ func (c *statusCmd) print(w io.Writer, s *tampv1.ClusterStatus) error {
 		printMembers(g, s)
 		printTotals(g, s)
 		printWorstTables(g, s.WorstTables)
+		printDeepCells(g, s.DeepCells)
+		printHeldBackTables(g, s.HeldBackTables)
 	}
 	if c.Workers {
 		printWorkers(g, s)

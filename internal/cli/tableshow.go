@@ -129,8 +129,12 @@ func printTable(out *console, t *tampv1.Table, settings *tampv1.Settings, asJSON
 	g.row("target-file-size", byteSize(policy.GetTargetFileBytes()))
 	g.row("quiet-after", milliseconds(policy.GetQuietMs()))
 	g.row("purge-within", milliseconds(cmp.Or(policy.GetPurgeMs(), dispatch.DefaultPurgeMs)))
+	g.row("target-runs", dispatch.TargetRuns(policy))
 	g.row("max-backlog", policy.GetMaxBacklogRuns())
 	g.row("max-backlog-size", byteSize(cmp.Or(policy.GetMaxBacklogBytes(), dispatch.DefaultMaxBacklogBytes)))
+	if policy.GetLeaveFullRuns() {
+		g.row("full-runs", "leave")
+	}
 	if policy.GetOwnPlanner() {
 		g.row("planner", "own")
 	}

@@ -56,6 +56,8 @@ func (n *Node) Detail(ctx context.Context, table string, pools ...string) *tampv
 		histogram.Merge(detail.StartDelaySeconds, last.GetStartDelaySeconds())
 		detail.WorstTables = append(detail.WorstTables, parts[i].GetWorstTables()...)
 		detail.Backlogs = append(detail.Backlogs, parts[i].GetBacklogs()...)
+		detail.DeepCells = append(detail.DeepCells, parts[i].GetDeepCells()...)
+		detail.HeldBackTables = append(detail.HeldBackTables, parts[i].GetHeldBackTables()...)
 		if d := parts[i].GetDiagnosis(); d != nil {
 			detail.Diagnosis = d
 		}

@@ -22,7 +22,7 @@ func init() {
 		check: rules.CheckAlter, table: (*tampv1.AlterTableRequest).GetTable, needsAs: (*Catalog).needsOfAlter, work: (*Catalog).workOfAlter,
 		applyAs: (*Catalog).alterTable,
 		level: func(req *tampv1.AlterTableRequest) uint32 {
-			if req.GetSafeDefaults() || req.GetIceberg() != nil && req.Iceberg.BlindAppends != nil {
+			if req.GetSafeDefaults() || policyNeedsLevel5(req.GetPolicy()) || req.GetIceberg() != nil && req.Iceberg.BlindAppends != nil {
 				return wire.Level5
 			}
 			if req.GetDropFoundNothing() {
@@ -31,6 +31,11 @@ func init() {
 			return 0
 		},
 	})
+}
+
+// policyNeedsLevel5 reports whether a policy has a setting that a leader of the fifth release would ignore.
+func policyNeedsLevel5(p *tampv1.Policy) bool {
+	return p != nil && (p.TargetRuns != 0 || p.LeaveFullRuns != nil)
 }
 
 // alterTable carries out all of a request or none.

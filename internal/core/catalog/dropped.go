@@ -22,7 +22,8 @@ func init() {
 		check: rules.CheckCreateTable, grows: true, apply: (*Catalog).createUnlessDropped,
 		table: func(req *tampv1.CreateTableRequest) string { return req.GetSpec().GetName() },
 		level: func(req *tampv1.CreateTableRequest) uint32 {
-			if published := req.GetSpec().GetIceberg(); req.GetSpec().GetSafeDefaults() || published.GetBlindAppends() || published.GetCreation() != nil {
+			if published := req.GetSpec().GetIceberg(); req.GetSpec().GetSafeDefaults() || published.GetBlindAppends() || published.GetCreation() != nil ||
+				policyNeedsLevel5(req.GetSpec().GetPolicy()) {
 				return wire.Level5
 			}
 			return 0

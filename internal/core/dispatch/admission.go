@@ -176,8 +176,12 @@ func (d *Dispatcher) Admit(cmd *wire.Command, backlog int) *wire.Outcome {
 		reason = cmp.Or(d.ThrottleIngests(backlog), d.tooManyUnspent(op.TakeBlock.GetCount(), cmd.GetOwner()), d.tooMuchWaste(cmd.GetOwner()))
 	case *wire.Command_BeginIngest:
 		reason = cmp.Or(d.ThrottleIngests(backlog), d.overShare(op.BeginIngest.GetTable(), cmd.GetOwner()))
-		if t := d.catalog.Table(op.BeginIngest.GetTable()); t != nil {
+		if t := d.catalog.Table(op.BeginIngest.GetTable()); t != nil && reason != "" {
 			reason = cmp.Or(d.overBacklog(t), reason)
+		} else if t != nil {
+			if refusal := d.admitWriter(t, cmd); refusal != nil {
+				return refusal
+			}
 		}
 	}
 	if reason == "" {

@@ -85,7 +85,8 @@ func (d *Dispatcher) deferRange(t *table, cells cellRange) *backlog {
 
 // deferCell forgets a ready cell, if nobody wants it and a scan can find all that is known of it.
 func (d *Dispatcher) deferCell(t *table, c *cell) (forgotten bool) {
-	if d.now-c.since < unwantedAfter || d.ageMs()-c.arrivedMs < writtenForMs || len(c.hints) > maxDeferredHints || c.purges != nil || c.purgeBlocked {
+	if d.now-c.since < unwantedAfter || d.ageMs()-c.arrivedMs < writtenForMs || len(c.hints) > maxDeferredHints || c.purges != nil || c.purgeBlocked ||
+		c.deep != nil && c.deep == t.deepCells.top() && d.watched.tables[t.ID()] != nil {
 		return false
 	}
 	b, had := d.deferRange(t, cellRange{first: c.Cell, last: c.Cell}), t.ready

@@ -29,6 +29,10 @@ type cell struct {
 	// The position of the first run of the block that is filling, or 0 if that is not known.
 	blockStart catalog.Position
 
+	// About how many runs wait for a slot, and what the leader keeps while those are too many. See depth.go.
+	waitingRuns int
+	deep        *deepCell
+
 	hints     []hint  // Oldest first.
 	firstHint [1]hint // Room for them, since most cells have only one.
 	// The rules for space, and for a quiet cell, are yet to be tried on its present runs.
@@ -109,12 +113,13 @@ func (t *table) count(n workload) {
 
 // cells are those of one table. Its jobs go to three of the ready ones in turn, so that a backfill of
 // many cells does not starve the one that is being written: the one that has waited longest, the one that last
-// filled a block, and the one with the most hints.
+// filled a block, and the one with the most hints. While the table has a deep cell, most of them go to the deepest.
 type cells struct {
 	known     map[catalog.Cell]*cell
 	turns     cellList
 	latest    []*cell            // It may also hold cells that are no longer ready.
 	deepest   indexedHeap[*cell] // Only those with several hints.
+	deepCells indexedHeap[*deepCell]
 	timers    cellTimers
 	coldCells int
 	// The last cell's partition, which the next usually shares.
@@ -123,7 +128,7 @@ type cells struct {
 
 func newCells() cells {
 	return cells{
-		known: map[catalog.Cell]*cell{}, timers: newCellTimers(),
+		known: map[catalog.Cell]*cell{}, timers: newCellTimers(), deepCells: newDeepCells(),
 		deepest: indexedHeap[*cell]{
 			less: func(a, b *cell) bool { return len(a.hints) > len(b.hints) },
 			slot: func(c *cell) *int { return &c.depthSlot },
@@ -193,6 +198,7 @@ func (d *Dispatcher) Ingested(of *catalog.Table, at catalog.Place, bytes uint64,
 		d.setTimer(t, c)
 	}
 	policy := of.Spec().GetPolicy()
+	d.countIngested(c, &facts, TargetRuns(policy))
 	c.bytesSinceSpace += bytes
 	if c.bytesSinceSpace >= policy.GetFullRunBytes()/16 && trySpace {
 		c.spaceUntried = true
@@ -329,6 +335,8 @@ func (t *table) setReadyBytes(c *cell, bytes uint64) {
 }
 
 func (t *table) makeUnready(c *cell) {
+	c.waitingRuns = 0
+	t.endDepth(c)
 	t.setReadyBytes(c, 0)
 	for len(c.hints) > 0 {
 		t.dropHint(c)
@@ -365,7 +373,9 @@ func (t *table) served(c *cell) {
 
 // cellInTurn returns the ready cell that should have the table's next job, or nil.
 func (t *table) cellInTurn() *cell {
-	switch turn, latest := t.grants%4, t.latestCell(); {
+	switch turn, latest, deep := t.grants%4, t.latestCell(), t.deepCells.top(); {
+	case turn != 1 && t.grants%8 != 0 && t.doublings > 0 && t.turns.has(deep.cell):
+		return deep.cell
 	case turn == 1 && latest != nil:
 		return latest
 	case turn == 2 && t.deepest.Len() > 0:

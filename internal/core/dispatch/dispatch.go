@@ -8,6 +8,7 @@
 // (timers.go). It looks at them only to make an offer (offers.go) or to serve a free slot (plan.go), so planning costs
 // the same for each job whatever the size of the table. A slot goes to the table that is furthest behind in its share
 // of time (share.go). There the picker chooses runs (picker.go), and a large merge is divided into jobs (parts.go).
+// A cell with too many runs gets more slots (depth.go), and its writers are slowed (writers.go).
 // Jobs that fail are retried (retries.go) or split (narrowing.go), and workers that keep failing back off (failures.go).
 // Some jobs wait for a worker with more memory (room.go), or one that is known to be sound (witnesses.go), and a slow
 // worker is asked to make way for an idle one (stragglers.go).
@@ -85,6 +86,8 @@ type plans struct {
 	retries        retries
 	failures       failures
 	crowding       crowding
+	watched        watchedTables
+	survey         depthSurvey
 	roomWaits      []roomWait // In order.
 	// What is to be logged next, and the merges whose next step is yet to be planned.
 	decisions         []*wire.Command
@@ -118,6 +121,7 @@ type format struct {
 	room
 	testimony
 	stragglers []*straggler
+	connected  connectedPools
 
 	ready     workload
 	tentative int // Grants that are planned and not yet settled.
@@ -161,6 +165,7 @@ func (d *Dispatcher) Lead() {
 		leading: true, loggedAgeMs: d.catalog.AgeMs(),
 		tables: map[catalog.TableID]*table{}, timers: newTableTimers(), retries: newRetries(),
 		walking: true, later: newLaterScans(), backlogs: map[catalog.TableID]*backlog{},
+		watched: watchedTables{tables: map[catalog.TableID]*watchedTable{}, leases: map[uint64]followedLease{}},
 	}
 	d.catalog.Observe(d)
 	d.scanRecent()
@@ -211,6 +216,7 @@ func (d *Dispatcher) SetTime(now time.Duration) {
 	d.wakeRetries()
 	d.giveUpOnRoom()
 	d.forgetWorkers()
+	d.watched.forgetWriters(now)
 }
 
 func (d *Dispatcher) followAge() {
@@ -249,7 +255,7 @@ func (d *Dispatcher) formatOf(of *catalog.Table) *format {
 	i, found := d.findFormat(of.WorkKind())
 	if !found {
 		d.formats = slices.Insert(d.formats, i, &format{
-			name: of.WorkKind(), queue: newQueue(d.now), cutterSeen: d.now, lastClaimCuts: true,
+			name: of.WorkKind(), queue: newQueue(d.now), cutterSeen: d.now, lastClaimCuts: true, connected: connectedPools{},
 			room: room{needRoom: newChoosyJobs()}, testimony: newTestimony(), dormantTables: newDormantTables(),
 		})
 	}

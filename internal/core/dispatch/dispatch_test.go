@@ -176,7 +176,7 @@ func TestOneCellRunsManyJobsAtOnceAndTiersThem(t *testing.T) {
 }
 
 func TestTablesTakeTurnsAndAHotOneGetsTheRest(t *testing.T) {
-	r := newRig(t, nil, "hot", "cold")
+	r := newRig(t, &tampv1.Policy{TargetRuns: 1000}, "hot", "cold")
 	r.ingest("hot", 0, ones(1000)...)
 	r.ingest("cold", 0, ones(20)...)
 	var got []string

@@ -44,6 +44,7 @@ func (d *Dispatcher) Explain(of *catalog.Table) []*tampv1.Finding {
 		found.add(tampv1.FindingKind_FINDING_KIND_FAILING, `Jobs that have failed: %d. %s See "tamp jobs --failing".`,
 			troubled-quarantined, d.explainTrouble(t, false, false))
 	}
+	d.explainDepth(t, &found)
 	d.explainDeletions(t, &found)
 	foreseen := d.foresee(t)
 	d.explainReady(t, &found)

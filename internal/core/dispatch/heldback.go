@@ -42,11 +42,11 @@ func (d *Dispatcher) NoteCrowding() (news bool) {
 	return news
 }
 
-// Crowded reports whether a writer that has just been given a lease on a table must ask for its next one too.
-func (d *Dispatcher) Crowded(table catalog.TableID) bool {
-	at, known := d.crowding.lastOver[table]
-	if known && d.now-at >= crowdedFor {
-		delete(d.crowding.lastOver, table)
+// isRecent reports whether a table has lately been over its limit.
+func (c *crowding) isRecent(now time.Duration, table catalog.TableID) bool {
+	at, known := c.lastOver[table]
+	if known && now-at >= crowdedFor {
+		delete(c.lastOver, table)
 		return false
 	}
 	return known

@@ -32,6 +32,9 @@ func (d *Dispatcher) noteRuns(s *scan, runs []seenRun, endsCell bool) (work int)
 	for beginsCell && len(c.hints) > 0 {
 		t.dropHint(c)
 	}
+	if beginsCell {
+		s.waitingRuns = 0
+	}
 	c.spaceUntried, c.quietUntried = true, true
 	for i := range runs {
 		run, oldest := &runs[i], beginsCell && i == 0
@@ -42,6 +45,12 @@ func (d *Dispatcher) noteRuns(s *scan, runs []seenRun, endsCell bool) (work int)
 			d.hintAtPair(t, c, s, run)
 		}
 		s.lastNumber, s.lastBytes = run.First, run.Bytes
+		if !run.Full && !t.Reserved(run.Position) && !t.tentative.Has(run.Position) {
+			s.waitingRuns++
+		}
+	}
+	if len(c.hints) > 0 {
+		d.countFound(c, s.waitingRuns)
 	}
 	hasBlock := slices.ContainsFunc(c.hints[:min(len(c.hints), maxRunsAtRest)], hint.isBlock)
 	if hasBlock {

@@ -148,6 +148,7 @@ func (d *Dispatcher) Plan(claim *wire.Claim, batch int) *wire.Grant {
 		f := d.formats[i]
 		f.lastClaimCuts = by.cuts
 		f.noteRoom(d.now, by)
+		f.connected.note(d.now, by.tables)
 		if by.cuts {
 			by.broughtBack = d.noteCutter(f)
 		}
@@ -191,6 +192,7 @@ func (d *Dispatcher) take(c *choice, by taker) *wire.Grant {
 		t.dropHintsOf(c.cell, c.inputs)
 	}
 	t.served(c.cell)
+	d.countTaken(c.cell, len(c.inputs))
 	round := firstRound(t.Table, c, by.cuts)
 	if round != nil && len(round.GetParts()) == 0 {
 		if c.purge && !t.IsOldest(c.inputs[0].Place) {

@@ -82,6 +82,8 @@ type scan struct {
 	inCell     bool
 	lastNumber uint64
 	lastBytes  uint64
+	// How many of that cell's runs so far wait for a slot.
+	waitingRuns int
 	// How many cells it has noted that only wait for time.
 	early int
 }

@@ -34,6 +34,11 @@ type share struct {
 	// The table's index in the queue, plus one. It is 0 for a table that is not queued.
 	slot int
 
+	// How many times its weight is doubled, for its deepest cell.
+	doublings int
+	// The attempts that have ended without a commit since the last one that committed.
+	vainAttempts int
+
 	// When it joined the queue, and the most jobs that it has had ready for each second since then.
 	joinedAt  time.Duration
 	eagerness float64
@@ -127,7 +132,20 @@ func (q *queue) next(pool string) *table {
 }
 
 func (t *table) weighed(d time.Duration) time.Duration {
-	return d / time.Duration(max(1, t.Spec().GetPolicy().GetWeight()))
+	return d / time.Duration(max(1, t.Spec().GetPolicy().GetWeight())<<t.doublings)
+}
+
+// setDoublings changes a table's weight. The slot time by which the table is ahead of its share is weighed anew,
+// or a cell that has just become deep would wait a whole round for the job that it had before.
+func (t *table) setDoublings(doublings int) {
+	if doublings == t.doublings {
+		return
+	}
+	if clock := t.format.queue.clockFor(t); t.tag > clock {
+		t.tag = clock + (t.tag-clock)<<t.doublings>>doublings
+	}
+	t.doublings = doublings
+	t.requeue()
 }
 
 // expect guesses how long a job of some bytes will hold its slot.
@@ -180,8 +198,8 @@ func (d *Dispatcher) AttemptEnded(j *catalog.Job, end catalog.AttemptEnd) {
 	}
 	d.failures.note(d.now, j.Worker(), t.ID(), end)
 	d.noteTestimony(t.format, j, end)
-	if end.Committed {
-		t.commits++
+	if t.vainAttempts++; end.Committed {
+		t.commits, t.vainAttempts = t.commits+1, 0
 		t.lastCommit = lastCommit{d.failures.commits, d.now}
 		t.format.lastCommit = t.lastCommit
 	}

@@ -13,6 +13,8 @@ import (
 const (
 	// A job starts within this time while any slot is idle.
 	widenAfter = time.Second
+	// A cell that slows its writers has priority, so it gets slots sooner than that, although they are scarce.
+	widenDeepAfter = 100 * time.Millisecond
 	// This is the highest fan-in, so any merger must manage it.
 	maxWideRuns = 100
 )
@@ -22,7 +24,7 @@ func (p *picker) widen(h hint, runs []seenRun) []seenRun {
 	fanIn, next := p.table.FanIn(), p.cell.nextNumber
 	number, first, n := runs[0].First, runs[0].Position, len(runs)
 	size := commonBlock(number, runs[n-1].First, fanIn)
-	if p.now-h.since < widenAfter || next <= size || n >= maxWideRuns {
+	if waited := p.now - h.since; waited < widenAfter && (p.cell.deep.excess() <= 0 || waited < widenDeepAfter) || next <= size || n >= maxWideRuns {
 		return runs
 	}
 	view := p.look(first, maxWideRuns) // No block that fits can reach beyond it.

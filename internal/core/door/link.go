@@ -31,7 +31,8 @@ type link struct {
 	stalled        bool          // See wire.Report.
 	reports, gaps  uint64        // The latest report's number, and how often that was not the next.
 	offers         []*wire.Offer
-	usualJobs      []*wire.UsualJob // For the next Forward.
+	usualJobs      []*wire.UsualJob   // For the next Forward.
+	workerKinds    []*wire.WorkerKind // The same.
 	epoch          uint64
 	bestReach      uint32
 	claims         claimCounts // Without an outcome yet, by the format of the offer that each was made for.
@@ -243,6 +244,7 @@ func (d *Door) flush(l *link) {
 			Ids: make([]uint64, 0, len(rest)), Results: make([]string, 0, len(rest)), EchoDelayMs: uint32(d.echoes.usual.Milliseconds()),
 		}
 		f.UsualJobs, l.usualJobs = l.usualJobs, nil
+		f.WorkerKinds, l.workerKinds = l.workerKinds, nil
 		for bytes := 0; len(rest) > 0 && bytes < maxForwardBytes; rest = rest[1:] {
 			o := rest[0]
 			o.queued, o.heldBack = false, d.waitsForAbandoned(l, o)

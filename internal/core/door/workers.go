@@ -19,7 +19,7 @@ const (
 	maxListedBytes = 2 << 20
 )
 
-// A worker is what the door has seen of one worker process. Only status uses it.
+// A worker is what the door has seen of one worker process. Status uses it, and so does connected.go.
 type worker struct {
 	poll           *tampv1.PollRequest // The latest.
 	heardAt        time.Duration

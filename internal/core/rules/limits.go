@@ -44,6 +44,7 @@ const (
 	maxCapabilityBytes = 256 // One may start with a format's name.
 	maxFanIn           = 100
 	maxWeight          = 1000
+	maxTargetRuns      = 1_000_000
 	maxDeclinedPolls   = 100_000
 	// Small enough that no sum over a job overflows.
 	maxFileCount     = 1 << 44

@@ -41,6 +41,7 @@ func checkPolicy(p *tampv1.Policy) error {
 		return errors.New("the fan-in is 1, and a merge needs at least 2 runs")
 	}
 	return cmp.Or(atMost("the fan-in", p.GetFanIn(), maxFanIn), atMost("the weight", p.GetWeight(), maxWeight),
+		atMost("the target of runs", p.GetTargetRuns(), maxTargetRuns),
 		atMost("the quiet time in ms", p.GetQuietMs(), maxDurationMs), atMost("the purge period in ms", p.GetPurgeMs(), maxDurationMs))
 }
 

@@ -13,7 +13,7 @@ func (l *leader) advise(r *request, reply *wire.Reply) {
 	case outcome.GetVerdict() != nil && r.Result != "":
 		outcome.Verdict.AskAgain = l.mustAskAgain(r.Result)
 	case outcome.GetLease() != nil && r.Command.GetBeginIngest() != nil:
-		outcome.Lease.AskAgain = l.dispatcher.Crowded(wire.TableID(outcome.GetTableId()))
+		outcome.Lease.AskAgain = l.dispatcher.Began(r.Command, wire.TableID(outcome.GetTableId()), outcome.Lease.GetToken().GetCounter())
 	case outcome.GetVerdict().GetKind() == tampv1.VerdictKind_VERDICT_KIND_RENEWED:
 		// A straggler hears that an idle worker would take over.
 		outcome.Verdict.HandBack = l.dispatcher.Renewed(r.Command.GetRenew().GetToken().GetCounter())
@@ -23,12 +23,12 @@ func (l *leader) advise(r *request, reply *wire.Reply) {
 // mustAskAgain sends the holder of a block back to BeginIngest if that would now tell it something: that the table
 // was altered, or that its writers must wait. Otherwise blocks would let a writer pass admission.
 func (l *leader) mustAskAgain(result string) bool {
-	token := wire.TokenOfResult(result)
+	token, slowed := wire.TokenOfResult(result), l.dispatcher.Committed(result)
 	if token.Table == 0 {
 		return false
 	}
 	t := l.catalog.TableByID(token.Table)
-	return t == nil || t.Revision() != token.Revision || l.dispatcher.HoldsBack(t) || l.shortage(t.Files()) != ""
+	return slowed || t == nil || t.Revision() != token.Revision || l.dispatcher.HoldsBack(t) || l.shortage(t.Files()) != ""
 }
 
 // epoch changes whenever writers must forget what they know of the shard's tables.

@@ -17,6 +17,7 @@ func (s *Shard) Detail(now time.Duration, table string, pools ...string) *tampv1
 		return detail
 	}
 	detail.WorstTables = s.catalog.Worst()
+	detail.DeepCells, detail.HeldBackTables = s.dispatcher.DeepCells(), s.dispatcher.HeldBackTables()
 	s.takeCensus(now)
 	detail.Backlogs = s.census.backlogs(s.cfg.Shard, pools)
 	if table != "" && rules.ShardOf(table, s.cfg.Genesis.GetShards()) == s.cfg.Shard {

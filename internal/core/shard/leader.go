@@ -102,6 +102,7 @@ func (l *leader) receive(from uint64, f *wire.Forward) {
 		return
 	}
 	l.dispatcher.HearUsualJobs(f.GetUsualJobs())
+	l.dispatcher.HearWorkers(f.GetWorkerKinds())
 	for id, asked := range f.Requests {
 		r := request{requestID: requestID{f.GetDoor(), id}, link: link, Request: asked}
 		if resent := !link.pending.Add(r.id); resent {

@@ -233,6 +233,7 @@ func (s *Shard) Status() *tampv1.ShardStatus {
 		status.Throttled = cmp.Or(s.leader.slowLog(), s.leader.throttleJobs(), s.leader.shortage(0), s.dispatcher.ThrottleIngests(s.leader.backlog()))
 		status.KeepingUp = s.replica.KeepingUp()
 		s.dispatcher.DescribeReady(status)
+		s.dispatcher.DescribeDepth(status)
 		for _, offer := range s.leader.offers {
 			if !offer.GetNeedsCuts() {
 				status.ReadyFormats = append(status.ReadyFormats, offer.GetFormat())

@@ -18,8 +18,9 @@ import (
 
 // dayFlags shape the scenario "day".
 type dayFlags struct {
-	name      string
-	filesPerS float64
+	name       string
+	filesPerS  float64
+	targetRuns uint
 	trouble
 }
 
@@ -34,6 +35,7 @@ var badDay = scenario{
 	flags: func(c *config, f *flag.FlagSet) {
 		f.StringVar(&c.day.name, "trouble", "", "one of: "+strings.Join(slices.Sorted(maps.Keys(troubles)), ", "))
 		f.Float64Var(&c.day.filesPerS, "files-per-s", 300, "files that are due each second, in an open loop")
+		f.UintVar(&c.day.targetRuns, "target-runs", 0, "the tables' target of runs for each cell (default: that of a new table)")
 	},
 	check: func(c *config) error {
 		var found bool

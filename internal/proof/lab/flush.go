@@ -55,6 +55,16 @@ func (f *burstRun) feedFlushes(ctx context.Context, i int, due time.Time) error 
 	})
 }
 
+// beginTheRest waits for the tables that BeginIngests has left out, since every flush must add to all of them.
+func beginTheRest(ctx context.Context, by *client.Client, tables []string, ingests []*client.Ingest) (err error) {
+	for i := 0; i < len(tables) && err == nil; i++ {
+		if ingests[i] == nil {
+			ingests[i], err = by.BeginIngest(ctx, tables[i])
+		}
+	}
+	return err
+}
+
 // flushJobs sends one flush for each input of a job. Each adds one run to each of the tables, which write puts in runs.
 func (b *bench) flushJobs(ctx context.Context, i int, due time.Time, tables []*table, runs []*tampv1.Run,
 	write func(ingests []*client.Ingest, input int) error,
@@ -65,6 +75,9 @@ func (b *bench) flushJobs(ctx context.Context, i int, due time.Time, tables []*t
 	}
 	return b.inIngests(due, func(input, _ int, due time.Time) error {
 		ingests, err := by.BeginIngests(ctx, names...)
+		if client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_THROTTLED) {
+			err = beginTheRest(ctx, by, names, ingests)
+		}
 		if err != nil {
 			return fmt.Errorf("begin a flush: %w", err)
 		}

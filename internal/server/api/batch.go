@@ -45,6 +45,7 @@ func (s *Service) Batch(ctx context.Context, req *tampv1.BatchRequest) (*tampv1.
 		if c.GetPoll() != nil || c.GetDecline() != nil {
 			return nil, badRequest(errors.New("a batch takes no polls, which would hold up its other answers; use a session"))
 		}
+		nameWriter(ctx, c.GetBeginIngest())
 		call, refusal := s.checkCall(&caller, c, genesis.Shards, &packer)
 		if refusal != nil {
 			answers[i] = &tampv1.Answer{Refusal: refusal}

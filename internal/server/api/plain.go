@@ -10,6 +10,7 @@ import (
 
 // BeginIngest implements tampv1.TampServer.
 func (s *Service) BeginIngest(ctx context.Context, req *tampv1.BeginIngestRequest) (*tampv1.Lease, error) {
+	nameWriter(ctx, req)
 	answer, err := s.call(ctx, &tampv1.Call{Request: &tampv1.Call_BeginIngest{BeginIngest: req}})
 	return answer.GetLease(), err
 }

@@ -159,6 +159,10 @@ func (s sink) leader(shard *tampv1.ShardStatus, replicas int) {
 	s.gauge("unsalvaged_ingests", "Acknowledged ingests that a takeover has left out, and that wait for a salvage.", float64(shard.UnsalvagedIngests))
 	s.gauge("lost_changes", "Acknowledged changes other than ingests that a takeover has left out, and that nobody has repeated or given up.", float64(shard.LostChanges))
 	s.gauge("throttled", "1 if the shard is holding back new leases.", one(shard.Throttled != ""))
+	s.gauge("deep_cells", "Cells that have passed their target of runs, and are not yet down to half of it.", float64(shard.DeepCells))
+	s.gauge("deepest_cell_runs", "The runs that wait for a slot in the deepest of those cells, or 0.", float64(shard.DeepestCellRuns))
+	s.gauge("waiting_writers", "Writers that were refused an ingest in the last 5 s, since their table's merges are behind.", float64(shard.WaitingWriters))
+	s.gauge("held_back_tables", "The tables of those writers.", float64(shard.HeldBackTables))
 	s.gauge("lagging_replicas", "Followers that are down or behind.", float64(replicas-1-len(shard.KeepingUp)))
 	for _, ready := range shard.Ready {
 		s.with("format", ready.Format).gauge("ready_jobs", "About how many jobs of this format wait only for a slot. Absent if none does.", float64(ready.Jobs))

@@ -199,6 +199,7 @@ func (c *cluster) warn() {
 	for _, format := range c.unservedFormats() {
 		warn(`Jobs of the format %q are ready, and no worker can take them. Start "tamp worker", or see "tamp status --workers".`, format)
 	}
+	c.Warnings = append(c.Warnings, heldBackWarnings(c.HeldBackTables)...)
 	if c.Balancer.Paused {
 		warn(`The balancer is paused. "tamp balancer resume" starts it.`)
 	}

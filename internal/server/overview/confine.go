@@ -37,6 +37,8 @@ func Confine(node *tampv1.NodeStatus, prefix string) {
 	}
 	if d := node.Detail; d != nil {
 		d.Backlogs = nil
+		d.DeepCells = slices.DeleteFunc(d.DeepCells, func(c *tampv1.DeepCell) bool { return !strings.HasPrefix(c.Table, prefix) })
+		d.HeldBackTables = slices.DeleteFunc(d.HeldBackTables, func(t *tampv1.HeldBackTable) bool { return !strings.HasPrefix(t.Table, prefix) })
 		d.WorstTables = slices.DeleteFunc(d.WorstTables, func(t *tampv1.Table) bool { return !strings.HasPrefix(t.GetSpec().GetName(), prefix) })
 		d.Workers = slices.DeleteFunc(d.Workers, func(w *tampv1.Worker) bool {
 			return !strings.HasPrefix(w.Tables, prefix) && !strings.HasPrefix(prefix, w.Tables)

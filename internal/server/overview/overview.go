@@ -48,6 +48,7 @@ func Join(genesis *tampv1.Genesis, placement *tampv1.Placement, members []*tampv
 	}
 	c.Ready = c.Ready && len(Unmended(c.ClusterStatus)) == 0
 	c.rankTables()
+	c.joinDepth()
 	c.Moves = c.describeMoves()
 	c.warn()
 	if table != "" {
@@ -62,6 +63,7 @@ func Join(genesis *tampv1.Genesis, placement *tampv1.Placement, members []*tampv
 		}
 		if d := m.Status.GetDetail(); d != nil {
 			d.Workers, d.WorstTables, d.Diagnosis, d.Backlogs = nil, nil, nil, nil
+			d.DeepCells, d.HeldBackTables = nil, nil
 		}
 	}
 	return c.ClusterStatus, nil
@@ -152,9 +154,10 @@ func Sum(shards []*tampv1.ShardStatus) *tampv1.ShardStatus {
 	sum := total.ProtoReflect()
 	for _, shard := range shards {
 		total.GarbageLagMs = max(total.GarbageLagMs, shard.GetGarbageLagMs())
+		total.DeepestCellRuns = max(total.DeepestCellRuns, shard.GetDeepestCellRuns())
 		for f, v := range shard.ProtoReflect().Range {
 			switch {
-			case f.IsList() || slices.Contains([]protoreflect.Name{"leader", "term", "applied_index", "seat", "seat_epoch"}, f.Name()) || strings.HasSuffix(string(f.Name()), "_ms"):
+			case f.IsList() || slices.Contains([]protoreflect.Name{"leader", "term", "applied_index", "seat", "seat_epoch", "deepest_cell_runs"}, f.Name()) || strings.HasSuffix(string(f.Name()), "_ms"):
 			case f.Kind() == protoreflect.Uint64Kind:
 				sum.Set(f, protoreflect.ValueOfUint64(sum.Get(f).Uint()+v.Uint()))
 			case f.Kind() == protoreflect.DoubleKind:

@@ -146,6 +146,27 @@ export function tables(list, slots, ifEmpty) {
   ], ifEmpty);
 }
 
+// A member of an earlier release sends neither list.
+export function depth({ deep_cells = [], held_back_tables = [] }) {
+  return [
+    heading("Deepest cells", "one for each table that is above its target"),
+    grid(deep_cells, [
+      ["Table", (c) => tableLink(c.table), "wide"],
+      ["Partition", (c) => name(c.partition)],
+      ["Window", (c) => String(c.window), "number"],
+      ["Runs", (c) => count(c.runs), "number"],
+      ["Waiting", (c) => `${count(c.waiting_runs)} / ${count(c.target_runs)}`, "number"],
+      ["Writers may add", (c) => (c.allowed_runs_per_second > 0 ? badge("warn", `${rate(c.allowed_runs_per_second)}/s`) : "any number")],
+    ], "No cell is above its target."),
+    held_back_tables.length > 0 && grid(held_back_tables, [
+      ["Held back", (t) => tableLink(t.table)],
+      ["Writers", (t) => count(t.waiting_writers), "number"],
+      ["Producers", (t) => name(t.producers.join(", "))],
+      ["Why", (t) => prose(t.reason), "wide"],
+    ]),
+  ];
+}
+
 // Only leaders rank their tables.
 export function worst({ genesis, shards, worst_tables, slots }) {
   const whole = shards.filter(({ state }) => word(state) === "leader").length === genesis.shards;

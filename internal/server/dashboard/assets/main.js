@@ -48,7 +48,7 @@ function watchCluster() {
     show("alerts", overview.warnings.map((text) => notice(overview.ready ? "warn" : "bad", text)));
     show("events", cluster.events(past.events));
     drawPlots();
-    for (const part of ["worst", "totals", "members", "balancer", "workers"]) show(part, cluster[part](overview));
+    for (const part of ["worst", "depth", "totals", "members", "balancer", "workers"]) show(part, cluster[part](overview));
     for (const part of ["plots", "lists"]) refreshed(part, OVERVIEW_LATE_MS);
   }, (error) => {
     failure = error;
