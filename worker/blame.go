@@ -148,7 +148,10 @@ func releaseFor(err error) *tampv1.ReleaseRequest {
 	_, down := errors.AsType[*StoreDownError](err)
 	bad, isBad := errors.AsType[*BadInputError](err)
 	noRoom, isTooLarge := errors.AsType[*noRoomError](err)
+	_, outgrowsDisk := errors.AsType[*noDiskError](err)
 	switch {
+	case outgrowsDisk:
+		release.Cause = tampv1.ReleaseCause_RELEASE_CAUSE_NO_ROOM
 	case isTooLarge:
 		release.Cause, release.NeedsMemoryBytes = tampv1.ReleaseCause_RELEASE_CAUSE_NO_ROOM, uint64(noRoom.needs)
 	case down:

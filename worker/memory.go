@@ -23,8 +23,8 @@ const (
 // memory is a worker's budget. Scratches can fall back on the disk, so they have a part of their own and never wait.
 // Mergers wait for the rest.
 type memory struct {
-	scratch, working *semaphore.Weighted
-	workingBytes     int64
+	scratch, working           *semaphore.Weighted
+	scratchBytes, workingBytes int64
 }
 
 // budgetOr returns the budget that was configured, or else the default.
@@ -36,7 +36,7 @@ func budgetOr(configured uint64) uint64 {
 func newMemory(bytes uint64, slots int64) *memory {
 	total := int64(min(budgetOr(bytes), math.MaxInt64))
 	scratch := min(total/4, slots*maxScratchBytesPerSlot)
-	return &memory{semaphore.NewWeighted(scratch), semaphore.NewWeighted(total - scratch), total - scratch}
+	return &memory{semaphore.NewWeighted(scratch), semaphore.NewWeighted(total - scratch), scratch, total - scratch}
 }
 
 // A noRoomError has the job go to a worker with more memory.

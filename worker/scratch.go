@@ -1,10 +1,12 @@
 package worker
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"os"
 	"sync"
+	"syscall"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -21,6 +23,7 @@ var scratchBlocks = sync.Pool{New: func() any { return new([scratchBlockBytes]by
 // and otherwise go to a temporary file. The zero value keeps 1 MiB in memory. Only reads may be concurrent.
 type Scratch struct {
 	budget *semaphore.Weighted
+	disk   *diskUse
 	// The bytes are in blocks, then in file, and then in tail, which is at most one block.
 	blocks    [][]byte
 	file      *os.File // Already unlinked, so that a crash leaves nothing behind.
@@ -41,7 +44,7 @@ func (t *Task) NewScratch() *Scratch {
 	if t.memory == nil {
 		return &Scratch{}
 	}
-	return &Scratch{budget: t.memory.scratch}
+	return &Scratch{budget: t.memory.scratch, disk: t.disk}
 }
 
 // Size returns the bytes written so far.
@@ -106,12 +109,19 @@ func (s *Scratch) retireTail() (err error) {
 			err = os.Remove(s.file.Name())
 		}
 	}
+	if err == nil && !s.disk.hasRoomFor(scratchBlockBytes) {
+		err = syscall.EDQUOT
+	}
 	if err == nil {
 		_, err = s.file.WriteAt(s.tail, s.fileBytes)
+	}
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		err = cmp.Or(s.disk.blameFullDisk(), err)
 	}
 	if err != nil {
 		return &ScratchError{err}
 	}
+	s.disk.add(scratchBlockBytes)
 	s.fileBytes, s.tail = s.fileBytes+scratchBlockBytes, s.tail[:0]
 	return nil
 }
@@ -146,6 +156,7 @@ func (s *Scratch) ReadAt(p []byte, offset int64) (n int, _ error) {
 func (s *Scratch) Close() {
 	if s.file != nil {
 		_ = s.file.Close() // Nothing in it is needed.
+		s.disk.add(-s.fileBytes)
 	}
 	if budgeted := len(s.blocks) - freeScratchBlocks; budgeted > 0 {
 		s.budget.Release(int64(budgeted) * scratchBlockBytes)
@@ -155,5 +166,5 @@ func (s *Scratch) Close() {
 			scratchBlocks.Put((*[scratchBlockBytes]byte)(block[:scratchBlockBytes]))
 		}
 	}
-	*s = Scratch{budget: s.budget}
+	*s = Scratch{budget: s.budget, disk: s.disk}
 }

@@ -25,6 +25,7 @@ type Task struct {
 	progress interface{ Progress() }
 	// These are nil outside Run.
 	memory *memory
+	disk   *diskUse
 	turns  chan struct{}
 	// stages is nil unless the worker logs at the debug level.
 	stages *stages

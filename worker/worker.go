@@ -43,6 +43,9 @@ type Config struct {
 	// MemoryBytes is the budget that jobs share for their buffers and pages. A job waits until its part is free.
 	// The default is half of the least of the machine's memory, the cgroup's and the process's own limit.
 	MemoryBytes uint64
+	// DiskBytes is the most that jobs may keep in the temporary folder, for a limit that its disk does not show. A job waits until
+	// its part is free. The default is the disk's free space.
+	DiskBytes uint64
 	// Grace is how long running jobs may go on once Run's context has ended. The default is to hand them back at once.
 	Grace time.Duration
 	// Name tells this worker from all others, in status and in reports of bad files.
@@ -63,6 +66,7 @@ type worker struct {
 	Config
 	gate   gate
 	memory *memory
+	disk   *disk
 	// turns has an element for each job that has a core.
 	turns chan struct{}
 }
@@ -77,7 +81,7 @@ func Run(ctx context.Context, c *client.Client, config Config) error {
 	if config.Slots < 0 {
 		return fmt.Errorf("the worker has %d slots; give 1 or more", config.Slots)
 	}
-	w := &worker{Config: config, turns: make(chan struct{}, config.cores())}
+	w := &worker{Config: config, disk: newDisk(config.DiskBytes), turns: make(chan struct{}, config.cores())}
 	w.Logger = cmp.Or(w.Logger, slog.Default())
 	// Workers that started together would otherwise renew all their polls at once, and a new job would wait behind that.
 	wait := pollWait + rand.N(pollWait/2)
@@ -163,7 +167,7 @@ func (w *worker) attempt(lease *client.Lease) (result Result, err error) {
 	if err := task.checkStore(lease); err != nil {
 		return Result{}, err
 	}
-	task.memory, task.turns = w.memory, w.turns
+	task.memory, task.disk, task.turns = w.memory, &diskUse{disk: w.disk}, w.turns
 	defer func() {
 		if value := recover(); value != nil {
 			err = fmt.Errorf("the merger panicked: %v\n%s", value, debug.Stack())
