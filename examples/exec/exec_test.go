@@ -50,7 +50,7 @@ func TestPythonMerger(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	cluster, err := local.Start(ctx, local.Config{
-		Workers: 2, WorkerArgs: []string{"--format=lines", "--slots=2", "--exec=python3", "--exec=merge_lines.py", "--transforms"},
+		Workers: 2, WorkerArgs: []string{"--format=lines", "--slots=2", "--exec=python3", "--exec=merge_lines.py", "--transforms", "--slices"},
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/quarrystone/tamp/format/internal/merging"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
@@ -71,12 +72,23 @@ func (m *Merger) Merge(ctx context.Context, task *worker.Task) (worker.Result, e
 	if task.Job.GetRewrite().GetFold().GetStepSeconds() != 0 {
 		return worker.Result{}, errors.New("only the built-in merger downsamples a Parquet table")
 	}
+	inputs := task.Job.GetInputs()
+	if task.Job.GetSlice().GetDivideInto() > 0 {
+		inputs = sampleOf(inputs)
+	}
+	// The outputs are likely to be as large as the inputs.
+	bytes := merging.BytesOf(inputs)
+	release, err := task.ReserveDisk(ctx, bytes, 2*bytes)
+	if err != nil {
+		return worker.Result{}, err
+	}
+	defer release()
 	dir, err := makeFolder()
 	if err != nil {
 		return worker.Result{}, fmt.Errorf("cannot make the job's folder; make room, or set TMPDIR: %w", err)
 	}
 	defer func() { _ = os.RemoveAll(dir) }() // What the program made unremovable costs only disk.
-	job := describe(task, dir)
+	job := describe(task, inputs, dir)
 	// Opened before the program runs, so that it cannot put another folder in this one's place.
 	outputs, err := os.OpenRoot(job.OutputDir)
 	if err != nil {
@@ -102,7 +114,10 @@ func (m *Merger) Merge(ctx context.Context, task *worker.Task) (worker.Result, e
 	if err := checkUnchanged(outputs, atExit); err != nil {
 		return worker.Result{}, err
 	}
-	merged := worker.Result{Drops: &tampv1.Drops{
+	if job.DivideInto > 0 {
+		return worker.Result{DividingKeys: result.DividingKeys}, nil
+	}
+	merged := worker.Result{Shares: result.sharesFor(job), Drops: &tampv1.Drops{
 		Overwritten: result.Drops.Overwritten, Tombstones: result.Drops.Tombstones, Folded: result.Drops.Folded, Digest: result.Drops.Digest,
 	}}
 	for _, output := range result.Files {

@@ -216,7 +216,7 @@ func FuzzResult(f *testing.F) {
 	f.Add(`null`)
 	f.Add(`{"files":[|{},|{}]}`)
 	f.Add(`{"drops":|[|1|]|}`)
-	j := describe(newTask(nil), "/d")
+	j := describe(newTask(nil), newTask(nil).Job.Inputs, "/d")
 	f.Fuzz(func(t *testing.T, stdout string) {
 		stdout = parsers.Grown(stdout)
 		if err := parsers.CheckMemory(len(stdout), func() { _, _ = parseResult([]byte(stdout), j) }); err != nil {

@@ -29,6 +29,12 @@ type job struct {
 	Runs              []run  `json:"runs"`
 	OutputDir         string `json:"output_dir"`
 	Transform         string `json:"transform,omitempty"`
+	// Only a program that has asked for such jobs gets these.
+	FromKey    *[]byte  `json:"from_key,omitempty"`
+	BeforeKey  *[]byte  `json:"before_key,omitempty"`
+	CutKeys    [][]byte `json:"cut_keys,omitempty"`
+	DivideInto uint32   `json:"divide_into,omitempty"`
+	slice      *tampv1.Slice
 }
 
 type run struct {
@@ -49,6 +55,7 @@ type input struct {
 	Path   string `json:"path"`
 	Object string `json:"object"`
 	Bytes  uint64 `json:"bytes"`
+	Shared bool   `json:"shared,omitempty"`
 	contents
 	file *tampv1.File
 }
@@ -66,28 +73,31 @@ type result struct {
 		Folded      uint64 `json:"folded"`
 		Digest      uint64 `json:"digest,string"`
 	} `json:"drops"`
-	BadInput *struct {
+	Shares       []share  `json:"shares"`
+	DividingKeys [][]byte `json:"dividing_keys"`
+	BadInput     *struct {
 		Path   string `json:"path"`
 		Reason string `json:"reason"`
 	} `json:"bad_input"`
 }
 
-func describe(task *worker.Task, dir string) *job {
+func describe(task *worker.Task, inputs []*tampv1.Run, dir string) *job {
 	j := &job{
 		Protocol: protocol, Table: task.Table.GetName(), Format: task.Table.GetFormat(), FormatOptions: task.Table.GetFormatOptions(),
 		MergeRule: "newest_wins", TargetFileBytes: task.Table.GetPolicy().GetTargetFileBytes(),
 		Job: task.Job.GetId(), Attempt: task.Job.GetAttempt(), MayDropTombstones: task.Job.GetMayDropTombstones(),
 		OutputDir: filepath.Join(dir, "out"), Transform: task.Job.GetRewrite().GetFold().GetTransform(),
 	}
+	j.describeSlice(task.Job)
 	if task.Table.GetMergeRule() == tampv1.MergeRule_MERGE_RULE_APPEND_ONLY {
 		j.MergeRule = "append_only"
 	}
-	for r, source := range task.Job.GetInputs() {
+	for r, source := range inputs {
 		j.Partition, j.Window = source.GetPartition(), source.GetWindow()
 		files := make([]input, len(source.GetFiles()))
 		for f, file := range source.GetFiles() {
 			files[f] = input{
-				Path: localPath(dir, r, f, file.GetPath()), Object: file.GetPath(), Bytes: file.GetBytes(), file: file,
+				Path: localPath(dir, r, f, file.GetPath()), Object: file.GetPath(), Bytes: file.GetBytes(), file: file, Shared: j.slice.Shares(file),
 				contents: contents{
 					// An empty key is "", where a nil one would be null.
 					Rows: file.GetRows(), MinKey: append([]byte{}, file.GetMinKey()...), MaxKey: append([]byte{}, file.GetMaxKey()...),
@@ -122,6 +132,9 @@ func parseResult(stdout []byte, j *job) (*result, error) {
 		}
 		return nil, fmt.Errorf("the merger reported %.200q as bad, which is not the path of one of its inputs", bad.Path)
 	}
+	if j.DivideInto > 0 {
+		return &r, r.checkDividingKeys(j)
+	}
 	if r.Files == nil {
 		return nil, errors.New(`the merger's result has no "files"; give an empty list if no row is left`)
 	}
@@ -139,5 +152,5 @@ func parseResult(stdout []byte, j *job) (*result, error) {
 		}
 		named[output.Name] = true
 	}
-	return &r, nil
+	return &r, r.checkSlice(j)
 }

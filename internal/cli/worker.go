@@ -36,10 +36,12 @@ type workerCmd struct {
 	Name          string        `help:"Names this worker in \"tamp jobs\". Each needs its own. Default: the host and process."`
 	Build         string        `help:"Names the code that merges, so that its runs can be traced and it can be blocked. Default: this binary's version."`
 	Memory        byteSize      `placeholder:"SIZE" help:"What this process may take. A job that does not fit waits, merges in passes, or goes to a larger worker. By default, jobs get half of what the machine or cgroup allows."`
+	Disk          byteSize      `placeholder:"SIZE" help:"What jobs may keep in TMPDIR. A job that does not fit waits, or is made smaller. Default: the disk's free space."`
 	Grace         time.Duration `default:"20s" help:"When told to stop, give running jobs this long to finish before handing them back."`
 	Format        string        `help:"Merge only tables of this format. Default: all that are built in."`
 	Exec          []string      `sep:"none" anyBytes:"" mayBeEmpty:"" placeholder:"WORD" help:"Merge --format with this program, which no shell reads: repeat the flag for each argument. It gets no AWS_ variable."`
 	Transforms    bool          `help:"The program of --exec also downsamples, when its job has a transform."`
+	Slices        bool          `help:"The program of --exec also does the parts of large merges: it honours a job's slice and cut keys."`
 	ExecTimeout   time.Duration `default:"30m" help:"Kill the program if one job takes this long."`
 	MetricsListen string        `placeholder:"HOST:PORT" help:"Serve Prometheus metrics at /metrics on this address, to anyone who can connect."`
 	logFlags
@@ -50,13 +52,20 @@ func (c *workerCmd) mergers() (map[string]worker.Merger, error) {
 	if c.Transforms && (len(c.Exec) == 0 || c.Format == "parquet") {
 		return nil, errors.New("--transforms goes with --exec, for a format other than Parquet")
 	}
+	if c.Slices && (len(c.Exec) == 0 || c.Format == "parquet") {
+		return nil, errors.New("--slices goes with --exec, for a format other than Parquet")
+	}
 	if len(c.Exec) > 0 {
 		if c.Format == "" {
 			return nil, errors.New("--exec needs --format, to say which tables the program merges")
 		}
-		merger, err := exec.New(c.Exec, c.ExecTimeout)
+		program, err := exec.New(c.Exec, c.ExecTimeout)
+		var merger worker.Merger = program
 		if c.Transforms {
-			return map[string]worker.Merger{c.Format: merger.Transforming(c.Format)}, err
+			merger = program.Transforming(c.Format)
+		}
+		if c.Slices {
+			merger = exec.Slicing(merger, c.Format)
 		}
 		return map[string]worker.Merger{c.Format: merger}, err
 	}
@@ -88,7 +97,7 @@ func (c *workerCmd) Run(ctx context.Context, out *console) error {
 	}
 	logger := c.logger(out)
 	config := worker.Config{
-		Mergers: mergers, Slots: int(c.Slots), MemoryBytes: jobBytes, Grace: c.Grace,
+		Mergers: mergers, Slots: int(c.Slots), MemoryBytes: jobBytes, DiskBytes: uint64(c.Disk), Grace: c.Grace,
 		Name: c.Name, Build: cmp.Or(c.Build, version()), Logger: logger,
 		Cores: runtime.GOMAXPROCS(0), // Before FitWorker changes it.
 	}
