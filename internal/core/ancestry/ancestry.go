@@ -48,6 +48,7 @@ func Of(path string, trace *tampv1.FileTrace, has func(path string) bool) Plan {
 		before := len(p.opened)
 		p.descent = map[*tampv1.PastMerge]bool{}
 		if p.visit(path, &plan, map[*tampv1.PastMerge]bool{}); len(p.opened) == before {
+			p.sortOldestFirst(plan.Inputs)
 			return plan
 		}
 	}
@@ -67,7 +68,7 @@ func Orders(trace *tampv1.FileTrace) iter.Seq[*tampv1.FileTrace] {
 				return
 			}
 			first := trace.Merges[i]
-			merges[i] = &tampv1.PastMerge{Prefix: first.Prefix, OrderGuessed: true}
+			merges[i] = &tampv1.PastMerge{Prefix: first.Prefix, Position: first.Position, OrderGuessed: true}
 			for _, index := range first.OtherOrders[choices[i]].Indexes {
 				merges[i].Inputs = append(merges[i].Inputs, first.Inputs[index])
 			}

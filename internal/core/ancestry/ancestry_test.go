@@ -35,3 +35,15 @@ func TestAPlanReadsEachRowOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestAPlanIsInTheOrderOfTheWritesThoughARunIsInThatOfItsKeys(t *testing.T) {
+	trace := &tampv1.FileTrace{Merges: []*tampv1.PastMerge{
+		{Prefix: "6-", Position: 1, Inputs: []string{"4-x", "5-w", "9-c"}},
+		{Prefix: "5-", Position: 1, Inputs: []string{"1-o", "4-y"}},
+		{Prefix: "4-", Position: 2, Inputs: []string{"2-a", "3-b"}},
+	}}
+	got := Of("6-z", trace, func(path string) bool { return path != "4-x" })
+	if want := []string{"1-o", "2-a", "3-b", "9-c"}; !slices.Equal(got.Inputs, want) {
+		t.Errorf("the plan merges %q, want %q", got.Inputs, want)
+	}
+}

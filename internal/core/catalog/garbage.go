@@ -87,6 +87,10 @@ func (l *leavingRuns) see(f *File) {
 // discard makes garbage of runs. They are deleted only once their successor's files are in the store.
 func (c *Catalog) discard(t *Table, runs *leavingRuns, by Successor) {
 	if runs.garbage < runs.Files {
+		if runs.Files > 1 && by.At.Position != 0 && c.Level() >= wire.Level5 {
+			c.discardInOrder(t, runs, by)
+			return
+		}
 		c.keepForBackups(t, runs, by)
 	}
 	if runs.garbage > 0 {

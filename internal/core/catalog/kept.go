@@ -5,6 +5,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/core/table"
+	"github.com/quarrystone/tamp/internal/wire"
 )
 
 // keepForBackups keeps the files that a backup names, of those leaving a table.
@@ -16,18 +17,70 @@ func (c *Catalog) keepForBackups(t *Table, runs *leavingRuns, by Successor) {
 			if !table.InBackup(holds, f.Origin) {
 				continue
 			}
-			oldest := sort.Search(len(holds), func(i int) bool { return table.InBackup(holds[:i+1], f.Origin) })
-			if first := holds[oldest].Number; first != k.First {
+			if first := firstBackupOf(holds, f); first != k.First {
 				c.keep(t, k, record)
 				k.First, record = first, runstore.AppendSuccessor(record[:0], by)
 			}
-			// Each is kept as a run of its own, with only its origin, name and size.
-			slim := File{Name: f.Name, Bytes: f.Bytes, Optional: runstore.Optional{Maker: runstore.Maker{Origin: f.Origin}}}
-			record = runstore.AppendPartial(record, Place{}, []File{slim})
+			record = appendKept(record, f)
 		}
 	}
 	c.keep(t, k, record)
 	c.buf = record
+}
+
+// discardInOrder is for a job's inputs, of which backups name some. Each stretch of adjacent files that will stay equally long
+// gets a record of its own, with its rank.
+//
+// Say that a merge took a, b and c, oldest first, and that a backup names only b. One record of garbage with a and c, beside
+// a kept one with b, would not say that b overwrites a. So there are three records, with the ranks 1, 2 and 3.
+func (c *Catalog) discardInOrder(t *Table, runs *leavingRuns, by Successor) {
+	var stretch struct {
+		fileGroup
+		kept table.KeptRuns
+	}
+	stretch.kept.Last = runs.holds[len(runs.holds)-1].Number
+	end := func() {
+		if stretch.files == 0 {
+			return
+		}
+		if by.Rank++; stretch.kept.First == noBackup {
+			c.addGarbage(t, stretch.names, stretch.files, stretch.bytes, by)
+		} else {
+			c.keep(t, stretch.kept, append(runstore.AppendSuccessor(nil, by), stretch.names...))
+		}
+		stretch.fileGroup = fileGroup{names: stretch.names[:0]}
+	}
+	for run := range runstore.Each(runs.packed) {
+		for f := range run.EachFile() {
+			if first := firstBackupOf(runs.holds, f); first != stretch.kept.First {
+				end()
+				stretch.kept.First = first
+			}
+			if stretch.kept.First == noBackup {
+				stretch.fileGroup = stretch.with(f.Origin, f.Name, f.Bytes)
+			} else {
+				stretch.names, stretch.files = appendKept(stretch.names, f), stretch.files+1
+			}
+		}
+	}
+	end()
+}
+
+// Backups are numbered from 1.
+const noBackup = 0
+
+// firstBackupOf returns the number of the oldest backup that names a live file, or noBackup.
+func firstBackupOf(holds []*wire.BackupHold, f *File) uint64 {
+	if !table.InBackup(holds, f.Origin) {
+		return noBackup
+	}
+	return holds[sort.Search(len(holds), func(i int) bool { return table.InBackup(holds[:i+1], f.Origin) })].Number
+}
+
+// appendKept packs a file as a run of its own, with only its origin, name and size.
+func appendKept(record []byte, f *File) []byte {
+	slim := File{Name: f.Name, Bytes: f.Bytes, Optional: runstore.Optional{Maker: runstore.Maker{Origin: f.Origin}}}
+	return runstore.AppendPartial(record, Place{}, []File{slim})
 }
 
 func (c *Catalog) keep(t *Table, k table.KeptRuns, record []byte) {

@@ -26,12 +26,13 @@ func Trace(im *table.Image, path string) *tampv1.FileTrace {
 	seen, named := map[Origin]bool{token: true}, 0
 	for queue := []table.Ancestor{{Origin: token, Name: file.Name, Backup: table.NoBackup}}; len(queue) > 0 && !trace.Truncated; queue = queue[1:] {
 		output := queue[0]
-		if len(merges[output.Origin]) == 0 {
+		past, known := merges[output.Origin]
+		if !known {
 			continue
 		}
-		merge := &tampv1.PastMerge{Prefix: im.Path(output.Origin, rules.MarkOf(output.Name))}
+		merge := &tampv1.PastMerge{Prefix: im.Path(output.Origin, rules.MarkOf(output.Name)), Position: uint64(past.Position)}
 		inputs := merges.InputsOf(output.Origin, ages, 0)
-		merge.OrderGuessed, merge.OtherOrders = len(merges[output.Origin]) > 1, merges.OtherOrders(output.Origin, ages, inputs)
+		merge.OrderGuessed, merge.OtherOrders = past.OrderGuessed(), merges.OtherOrders(output.Origin, ages, inputs)
 		for _, in := range inputs {
 			if merge.Inputs = append(merge.Inputs, im.Path(in.Origin, in.Name)); !seen[in.Origin] {
 				queue, seen[in.Origin] = append(queue, in), true

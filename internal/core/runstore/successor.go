@@ -17,6 +17,9 @@ type Successor struct {
 	// A commit that replaces cells may have thousands of runs, which is too many to name in each record of garbage.
 	// They are found by a search of these cells instead.
 	In *tampv1.Cells
+	// Backups spread a job's inputs over several records. From level 5, each of those has adjacent inputs, and they are ranked
+	// from 1, oldest first. A rebuild needs that order. The rank is 0 if one record has all the inputs.
+	Rank uint64
 }
 
 // A packed Successor is a place and an origin. If the place has one of these positions, it is the first cell of
@@ -25,6 +28,9 @@ const (
 	inOnePartition  Position = math.MaxUint64
 	inAllPartitions Position = math.MaxUint64 - 1
 )
+
+// A Successor with a rank is packed as a place with this position, the rank, and the Successor without it.
+const ranked Position = math.MaxUint64 - 2
 
 // SuccessorIn returns the Successor for a commit of some packed runs, in any cells.
 func SuccessorIn(packed string, from Origin) Successor {
@@ -47,6 +53,9 @@ func (s Successor) Exists() bool { return s.In != nil || s.At.Position != 0 }
 
 // AppendSuccessor packs what Reader.Successor reads.
 func AppendSuccessor(b []byte, s Successor) []byte {
+	if s.Rank != 0 {
+		b = binary.AppendUvarint(AppendPlace(b, Place{Position: ranked}), s.Rank)
+	}
 	if s.In == nil {
 		return AppendOrigin(AppendPlace(b, s.At), s.From)
 	}
@@ -60,7 +69,14 @@ func AppendSuccessor(b []byte, s Successor) []byte {
 
 // Successor reads a Successor.
 func (r *Reader) Successor() Successor {
-	at, from := r.Place(), r.Origin()
+	at := r.Place()
+	if at.Position == ranked {
+		rank := r.Uvarint()
+		s := r.Successor()
+		s.Rank = rank
+		return s
+	}
+	from := r.Origin()
 	if at.Position < inAllPartitions {
 		return Successor{From: from, At: at}
 	}

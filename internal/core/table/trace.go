@@ -18,6 +18,8 @@ type Ancestor struct {
 	Name   string
 	// The number of the first backup that names it, or NoBackup.
 	Backup uint64
+	// That of its record's successor.
+	rank uint64
 }
 
 const NoBackup = math.MaxUint64
@@ -31,9 +33,19 @@ func (a Age) compare(b Age) int {
 	return cmp.Or(cmp.Compare(a.backup, b.backup), cmp.Compare(a.counter, b.counter))
 }
 
-// removals has the inputs of a cell's merges, by the token that wrote the outputs. A merge's inputs are in one list, oldest
-// first, unless backups keep some of them: then there is a list for each record.
-type removals map[runstore.Origin][][]Ancestor
+// A PastMerge is what the records of removed files say of one job.
+type PastMerge struct {
+	// Position is that of the run which the outputs joined.
+	Position runstore.Position
+	// The inputs, oldest first. They are in one list, unless a backup kept some of them below level 5.
+	lists [][]Ancestor
+}
+
+// OrderGuessed reports whether no record gives the whole order of the inputs.
+func (m PastMerge) OrderGuessed() bool { return len(m.lists) > 1 }
+
+// removals has a cell's merges, by the token that wrote the outputs.
+type removals map[runstore.Origin]PastMerge
 
 func (im *Image) RemovalsIn(cell runstore.Cell) removals {
 	found := removals{}
@@ -44,14 +56,19 @@ func (im *Image) RemovalsIn(cell runstore.Cell) removals {
 		}
 		var list []Ancestor
 		for from, name := range files {
-			list = append(list, Ancestor{from, name, backup})
+			list = append(list, Ancestor{from, name, backup, by.Rank})
 		}
-		// The records that backups keep of one merge were written in the order of its inputs.
-		if lists := found[by.From]; len(lists) > 0 && isKept(backup) && isKept(lists[len(lists)-1][0].Backup) {
-			lists[len(lists)-1] = append(lists[len(lists)-1], list...)
-		} else if len(list) > 0 {
-			found[by.From] = append(lists, list)
+		if len(list) == 0 {
+			return
 		}
+		lists := found[by.From].lists
+		// Ranks give the order, and so does that in which a merge's kept records were written.
+		if last := len(lists) - 1; last >= 0 && (by.Rank != 0 || isKept(backup) && isKept(lists[last][0].Backup)) {
+			lists[last] = append(lists[last], list...)
+		} else {
+			lists = append(lists, list)
+		}
+		found[by.From] = PastMerge{by.At.Position, lists}
 	}
 	for record := range im.state.UnneededLog.All {
 		add(record.By, record.Files, 0) // Imports are a table's first files.
@@ -63,12 +80,15 @@ func (im *Image) RemovalsIn(cell runstore.Cell) removals {
 	for record := range im.state.Garbage.All {
 		add(record.By, record.Files, NoBackup)
 	}
+	for _, merge := range found {
+		slices.SortStableFunc(merge.lists[0], func(a, b Ancestor) int { return cmp.Compare(a.rank, b.rank) })
+	}
 	return found
 }
 
 // OtherOrders returns the other ways to interleave a merge's lists, for a rebuild to try against the digest.
 func (r removals) OtherOrders(token runstore.Origin, ages map[runstore.Origin]Age, first []Ancestor) (orders []*tampv1.InputOrder) {
-	if len(r[token]) < 2 {
+	if !r[token].OrderGuessed() {
 		return nil
 	}
 	indexes, tried := map[Ancestor]uint32{}, [][]Ancestor{first}
@@ -93,7 +113,7 @@ func (r removals) OtherOrders(token runstore.Origin, ages map[runstore.Origin]Ag
 // Where the same backup was the first to have those, guess 0 goes by their tokens. Guess n lets the first list win n-1 such ties,
 // and lose the rest. If the order is wrong in a newest-wins table, the rebuilt file has another digest, and is refused.
 func (r removals) InputsOf(token runstore.Origin, ages map[runstore.Origin]Age, guess int) (inputs []Ancestor) {
-	lists, wins := slices.Clone(r[token]), guess-1
+	lists, wins := slices.Clone(r[token].lists), guess-1
 	for {
 		if lists = slices.DeleteFunc(lists, func(list []Ancestor) bool { return len(list) == 0 }); len(lists) == 0 {
 			return inputs
@@ -116,7 +136,7 @@ func (r removals) InputsOf(token runstore.Origin, ages map[runstore.Origin]Age, 
 func (r removals) ageOf(f Ancestor, ages map[runstore.Origin]Age) Age {
 	if _, known := ages[f.Origin]; !known {
 		ages[f.Origin] = Age{f.Backup, f.Origin.Counter}
-		for _, in := range slices.Concat(r[f.Origin]...) {
+		for _, in := range slices.Concat(r[f.Origin].lists...) {
 			if older := r.ageOf(in, ages); older.compare(ages[f.Origin]) < 0 {
 				ages[f.Origin] = older
 			}

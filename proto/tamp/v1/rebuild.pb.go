@@ -198,9 +198,12 @@ type PastMerge struct {
 	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// The inputs that Tamp has not deleted, oldest first.
 	Inputs []string `protobuf:"bytes,2,rep,name=inputs,proto3" json:"inputs,omitempty"`
-	// If a backup keeps only some inputs, no record has their whole order, and that above is a guess. These are other guesses.
-	OtherOrders   []*InputOrder `protobuf:"bytes,3,rep,name=other_orders,json=otherOrders,proto3" json:"other_orders,omitempty"`
-	OrderGuessed  bool          `protobuf:"varint,4,opt,name=order_guessed,json=orderGuessed,proto3" json:"order_guessed,omitempty"`
+	// If a backup kept some inputs of a merge from before level 5, no record has their whole order, and that above is a guess.
+	// These are other guesses.
+	OtherOrders  []*InputOrder `protobuf:"bytes,3,rep,name=other_orders,json=otherOrders,proto3" json:"other_orders,omitempty"`
+	OrderGuessed bool          `protobuf:"varint,4,opt,name=order_guessed,json=orderGuessed,proto3" json:"order_guessed,omitempty"`
+	// The position of the run that the outputs joined.
+	Position      uint64 `protobuf:"varint,5,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,6 +264,13 @@ func (x *PastMerge) GetOrderGuessed() bool {
 		return x.OrderGuessed
 	}
 	return false
+}
+
+func (x *PastMerge) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
 }
 
 type InputOrder struct {
@@ -424,12 +434,13 @@ const file_proto_tamp_v1_rebuild_proto_rawDesc = "" +
 	"\tFileTrace\x12*\n" +
 	"\x06merges\x18\x01 \x03(\v2\x12.tamp.v1.PastMergeR\x06merges\x12\x1c\n" +
 	"\ttruncated\x18\x02 \x01(\bR\ttruncated\x12-\n" +
-	"\aingests\x18\x03 \x03(\v2\x13.tamp.v1.PastIngestR\aingests\"\x98\x01\n" +
+	"\aingests\x18\x03 \x03(\v2\x13.tamp.v1.PastIngestR\aingests\"\xb4\x01\n" +
 	"\tPastMerge\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
 	"\x06inputs\x18\x02 \x03(\tR\x06inputs\x126\n" +
 	"\fother_orders\x18\x03 \x03(\v2\x13.tamp.v1.InputOrderR\votherOrders\x12#\n" +
-	"\rorder_guessed\x18\x04 \x01(\bR\forderGuessed\"&\n" +
+	"\rorder_guessed\x18\x04 \x01(\bR\forderGuessed\x12\x1a\n" +
+	"\bposition\x18\x05 \x01(\x04R\bposition\"&\n" +
 	"\n" +
 	"InputOrder\x12\x18\n" +
 	"\aindexes\x18\x01 \x03(\rR\aindexes\"D\n" +
