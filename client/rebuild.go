@@ -15,3 +15,9 @@ func (c *Client) TraceFile(ctx context.Context, table, path string) (*tampv1.Fil
 func (in *Ingest) CommitRebuild(ctx context.Context, lostPath string, run *tampv1.Run, how tampv1.Rebuild) (version uint64, err error) {
 	return in.commit(ctx, &tampv1.CommitRequest{Token: in.GetToken(), Runs: []*tampv1.Run{run}, Replaces: lostPath, Rebuild: how})
 }
+
+// FindUnused is FindUnknown that also returns the uploads which have not been committed.
+func (c *Client) FindUnused(ctx context.Context, tableID uint64, paths []string) ([]string, error) {
+	response, err := unary(ctx, c, tampv1.TampClient.FindUnknown, &tampv1.FindUnknownRequest{TableId: tableID, Paths: paths, Uncommitted: true})
+	return response.GetPaths(), err
+}

@@ -38,6 +38,9 @@ type RebuildOptions struct {
 	AcceptDataLoss bool
 	// UndoDeletions lets AcceptDataLoss go on in a table from which rows have been deleted, although they may come back.
 	UndoDeletions bool
+	// Deleted are deletions of rows that the lost files had been through, which the catalog forgets once they are done.
+	// A rebuild repeats them on the ancestors. Only their keys and their predicates count, and a wrong one changes nothing.
+	Deleted []*tampv1.DeleteRowsRequest
 }
 
 // A RebuiltFile says what became of one missing or damaged file.
@@ -54,6 +57,8 @@ type RebuiltFile struct {
 	Survivors, Lost []string
 	// Ingests are the commits of producers that match a file which has no ancestors. A replay of one takes the file's place.
 	Ingests []*tampv1.PastIngest
+	// Spares are the objects that no table lists, such as the uploads of a replay, which gave New the rows that the store had lost.
+	Spares []string
 }
 
 // Rebuild mends a table's missing and damaged files, by merging again the files that they were merged from.
@@ -92,7 +97,13 @@ func (c Cluster) Rebuild(ctx context.Context, o RebuildOptions) (report []Rebuil
 	if err != nil {
 		return nil, err
 	}
+	deletions, err := filtersOf(o.Deleted, table.GetSpec())
+	if err != nil {
+		return nil, err
+	}
+	spares := &spares{conn: conn, store: store, table: table}
 	for _, job := range jobs {
+		job.deletions, job.spares, job.found = deletions, spares, map[string]*tampv1.File{}
 		if err := job.run(ctx); err != nil {
 			return report, fmt.Errorf("cannot rebuild %q: %w", job.Old.Path, err)
 		}
@@ -105,14 +116,15 @@ func (c Cluster) Rebuild(ctx context.Context, o RebuildOptions) (report []Rebuil
 type rebuild struct {
 	RebuildOptions
 	RebuiltFile
-	conn  *connection
-	store *s3store.Store
-	table *tampv1.Table
-	cell  *tampv1.Run
+	conn   *connection
+	store  *s3store.Store
+	table  *tampv1.Table
+	cell   *tampv1.Run
+	format format.Format
 	// found has the ancestors that were looked for. Nil stands for one that is not in the store.
-	found map[string]*tampv1.File
-	// mismatched is set if the last try gave other rows.
-	mismatched bool
+	found     map[string]*tampv1.File
+	deletions []*tampv1.RowFilter
+	spares    *spares
 }
 
 func (r *rebuild) run(ctx context.Context) error {
@@ -122,57 +134,37 @@ func (r *rebuild) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if r.Ingests = trace.Ingests; len(trace.Merges) == 0 {
-		r.Obstacle = "Tamp has no file that it was merged from"
-		return nil
-	}
-	r.found = map[string]*tampv1.File{}
-	tries := 0
-	for guess := range ancestry.Orders(trace) {
-		r.Obstacle, r.mismatched = "", false
-		if err := r.try(ctx, guess); err != nil {
-			return err
-		}
-		// In an append-only table, the order changes no digest.
-		if tries++; r.New != nil || !r.mismatched || !r.newestWins() || tries == maxOrdersTried {
-			break
-		}
-	}
-	return nil
-}
-
-// A rebuild merges a file's ancestors in at most this many orders.
-const maxOrdersTried = 64
-
-func (r *rebuild) newestWins() bool {
-	return r.table.Spec.MergeRule == tampv1.MergeRule_MERGE_RULE_NEWEST_WINS
-}
-
-func (r *rebuild) try(ctx context.Context, trace *tampv1.FileTrace) error {
-	plan, err := r.plan(ctx, trace)
+	plan, err := r.plan(ctx, trace, ancestry.Plain)
 	if err != nil {
 		return err
 	}
-	r.Survivors, r.Lost = slices.Concat(plan.Inputs, plan.SetAside), plan.Lost
-	f, notBuiltIn := builtin.Of(r.table.Spec)
-	switch {
+	r.Ingests, r.Survivors = trace.Ingests, slices.Concat(plan.Inputs, plan.SetAside)
+	if len(trace.Merges) > 0 {
+		r.Lost = plan.Lost
+	}
+	var notBuiltIn error
+	switch r.format, notBuiltIn = builtin.Of(r.table.Spec); {
+	case len(trace.Merges) == 0:
+		r.Obstacle = "Tamp has no file that it was merged from"
 	case notBuiltIn != nil:
 		r.Obstacle = "its format is not built in, so Tamp cannot merge its ancestors"
-		return nil
-	case len(plan.Inputs) == 0 && len(plan.SetAside) == 0:
+	case len(r.Survivors) == 0:
 		r.Obstacle = "all the files that it was merged from are lost too"
-		return nil
 	case r.DryRun:
 		r.Obstacle = r.lostAncestors()
+	}
+	if notBuiltIn != nil || r.DryRun {
 		return nil
 	}
 	// The lost ancestors may have no row that the file kept, so it is worth a try even without them.
-	err = r.mergeAndCommit(ctx, f, r.runsOf(plan.Inputs), r.refusalOfInexact(trace, plan))
-	if bad, ok := errors.AsType[*worker.BadInputError](err); ok {
-		r.Obstacle = fmt.Sprintf("its ancestor %q cannot be merged: %v", bad.Path, bad.Err)
-		return nil
+	if err := r.search(ctx, trace, plan); err != nil || r.New != nil || r.Obstacle != "" {
+		return err
 	}
-	return err
+	return r.settle(ctx, trace, plan)
+}
+
+func (r *rebuild) newestWins() bool {
+	return r.table.Spec.MergeRule == tampv1.MergeRule_MERGE_RULE_NEWEST_WINS
 }
 
 func (r *rebuild) lostAncestors() string {
@@ -184,11 +176,11 @@ func (r *rebuild) lostAncestors() string {
 
 // plan looks in the store for the ancestors that it needs, a generation at a time. It takes one that it has not yet
 // looked for to be there, so it plans again until none of those is left.
-func (r *rebuild) plan(ctx context.Context, trace *tampv1.FileTrace) (ancestry.Plan, error) {
+func (r *rebuild) plan(ctx context.Context, trace *tampv1.FileTrace, reading ancestry.Reading) (ancestry.Plan, error) {
 	found := r.found
 	for {
 		var unknown []string
-		plan := ancestry.Of(r.Old.Path, trace, func(path string) bool {
+		plan := ancestry.Of(r.Old.Path, trace, reading, func(path string) bool {
 			file, known := found[path]
 			if !known {
 				unknown = append(unknown, path)
@@ -198,23 +190,30 @@ func (r *rebuild) plan(ctx context.Context, trace *tampv1.FileTrace) (ancestry.P
 		if slices.Sort(unknown); len(unknown) == 0 {
 			return plan, nil
 		}
-		unknown = slices.Compact(unknown)
-		files := make([]*tampv1.File, len(unknown))
-		group, ctx := errgroup.WithContext(ctx)
-		group.SetLimit(parallelInspections)
-		for i, path := range unknown {
-			group.Go(func() (err error) {
-				files[i], err = r.describe(ctx, path)
-				return err
-			})
-		}
-		if err := group.Wait(); err != nil {
+		if err := r.lookFor(ctx, slices.Compact(unknown)); err != nil {
 			return plan, err
 		}
-		for i, path := range unknown {
-			found[path] = files[i]
-		}
 	}
+}
+
+// lookFor adds some files to those that were looked for.
+func (r *rebuild) lookFor(ctx context.Context, paths []string) error {
+	files := make([]*tampv1.File, len(paths))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelInspections)
+	for i, path := range paths {
+		group.Go(func() (err error) {
+			files[i], err = r.describe(ctx, path)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for i, path := range paths {
+		r.found[path] = files[i]
+	}
+	return nil
 }
 
 // describe reads an ancestor's row count and key range from the file, since the catalog keeps only its name.
@@ -245,14 +244,12 @@ func (r *rebuild) describe(ctx context.Context, path string) (*tampv1.File, erro
 	return file, nil
 }
 
-// runsOf leaves out the ancestors that have no key in the lost file's range. Each of the others is a run of its own.
-func (r *rebuild) runsOf(paths []string) (runs []*tampv1.Run) {
-	for _, path := range paths {
-		if f := r.found[path]; r.keys().Overlaps(f.MinKey, f.MaxKey) {
-			runs = append(runs, &tampv1.Run{Partition: r.cell.Partition, Window: r.cell.Window, Position: uint64(len(runs) + 1), Files: []*tampv1.File{f}})
-		}
-	}
-	return runs
+// inRange leaves out the files that have no key in the lost file's range.
+func (r *rebuild) inRange(paths []string) []string {
+	return slices.DeleteFunc(slices.Clone(paths), func(path string) bool {
+		f := r.found[path]
+		return f == nil || !r.keys().Overlaps(f.MinKey, f.MaxKey)
+	})
 }
 
 func (r *rebuild) keys() format.KeyRange {
@@ -274,43 +271,56 @@ func (r *rebuild) refusalOfInexact(trace *tampv1.FileTrace, plan ancestry.Plan) 
 	return ""
 }
 
-func (r *rebuild) mergeAndCommit(ctx context.Context, f format.Format, inputs []*tampv1.Run, refusalOfInexact string) error {
+// settle follows a search that found no match. It says how the plain merge of the survivors differs, and commits it if it may.
+func (r *rebuild) settle(ctx context.Context, trace *tampv1.FileTrace, plan ancestry.Plan) error {
+	err := r.try(ctx, recipe{inputs: r.inRange(plan.Inputs)}, func(file *tampv1.File) bool {
+		refusal := r.refusalOfInexact(trace, plan)
+		if r.hasRowsTooMany(file) {
+			refusal = "it has more rows than the file had, so some may be repeated or outdated"
+		}
+		if r.Obstacle, r.Refused = r.describeMismatch(file), file == nil || refusal != ""; refusal != "" {
+			r.Obstacle += ". The result is not taken even with consent, because " + refusal
+		}
+		return r.AcceptDataLoss && !r.Refused
+	})
+	if bad, ok := errors.AsType[*worker.BadInputError](err); ok {
+		r.Obstacle = fmt.Sprintf("its ancestor %q cannot be merged: %v", bad.Path, bad.Err)
+		return nil
+	}
+	return err
+}
+
+// try merges by a recipe. It commits the result if that has the lost file's rows, or if takeInexact says so.
+func (r *rebuild) try(ctx context.Context, how recipe, takeInexact func(*tampv1.File) bool) error {
 	ingest, err := r.conn.beginCopy(ctx, r.Table)
 	if err != nil {
 		return err
 	}
 	defer ingest.Close()
 	// Nothing records whether the merges dropped their tombstones. Keeping them never brings a deleted row back, so that comes first.
-	file, err := r.merge(ctx, ingest, f, inputs, false)
+	file, err := r.merge(ctx, ingest, how, false)
 	if err == nil && !hasSameRows(r.Old, file) && file.GetTombstones() > 0 && r.Old.GetTombstones() == 0 {
 		var purged *tampv1.File
-		if purged, err = r.merge(ctx, ingest, f, inputs, true); hasSameRows(r.Old, purged) {
+		if purged, err = r.merge(ctx, ingest, how, true); hasSameRows(r.Old, purged) {
 			file = purged
 		}
 	}
-	if err != nil {
+	exact, kind := hasSameRows(r.Old, file), tampv1.Rebuild_REBUILD_EXACT
+	if err != nil || !exact && !takeInexact(file) {
 		return err
 	}
-	how := tampv1.Rebuild_REBUILD_EXACT
-	if !hasSameRows(r.Old, file) {
-		how, r.Obstacle, r.mismatched = tampv1.Rebuild_REBUILD_INEXACT, r.describeMismatch(file), true
-		if r.hasRowsTooMany(file) {
-			refusalOfInexact = "it has more rows than the file had, so some may be repeated or outdated"
-		}
-		if r.Refused = file == nil || refusalOfInexact != ""; refusalOfInexact != "" {
-			r.Obstacle += ". The result is not taken even with consent, because " + refusalOfInexact
-		}
-		if file == nil || !r.AcceptDataLoss || refusalOfInexact != "" {
-			return nil
-		}
+	if !exact {
+		kind = tampv1.Rebuild_REBUILD_INEXACT
 	}
 	committing, cancel := r.conn.Bound(ctx)
 	defer cancel()
 	run := &tampv1.Run{Partition: r.cell.Partition, Window: r.cell.Window, Files: []*tampv1.File{file}}
-	if _, err := ingest.CommitRebuild(committing, r.Old.Path, run, how); err != nil {
+	if _, err := ingest.CommitRebuild(committing, r.Old.Path, run, kind); err != nil {
 		return err
 	}
-	r.New, r.Exact = file, how == tampv1.Rebuild_REBUILD_EXACT
+	if r.New, r.Exact, r.Spares = file, exact, how.spares; exact {
+		r.Obstacle = ""
+	}
 	return nil
 }
 
@@ -326,25 +336,29 @@ func (r *rebuild) describeMismatch(file *tampv1.File) string {
 	if lost := r.lostAncestors(); lost != "" {
 		return lost + ", and " + mismatch
 	}
-	return mismatch + ". A deletion, a downsampling or a change of columns has that effect"
+	return mismatch + ". A deletion that is not named to the rebuild, a downsampling or a change of columns has that effect"
 }
 
 // merge returns the rows of the inputs that lie in the lost file's range, as one file, or nil if there are none.
 // The rows on either side go to other outputs, which are never committed.
-func (r *rebuild) merge(ctx context.Context, ingest *client.Ingest, f format.Format, inputs []*tampv1.Run, dropTombstones bool) (*tampv1.File, error) {
-	if len(inputs) == 0 {
+func (r *rebuild) merge(ctx context.Context, ingest *client.Ingest, how recipe, dropTombstones bool) (*tampv1.File, error) {
+	if len(how.inputs) == 0 {
 		return nil, nil
+	}
+	var inputs []*tampv1.Run
+	for i, path := range how.inputs {
+		inputs = append(inputs, &tampv1.Run{Partition: r.cell.Partition, Window: r.cell.Window, Position: uint64(i + 1), Files: []*tampv1.File{r.found[path]}})
 	}
 	lease := proto.CloneOf(ingest.Lease.Lease)
 	lease.Table.Policy.TargetFileBytes = math.MaxInt64 / 2
-	if dropTombstones {
+	if lease.Prefix += rebuiltMark; dropTombstones {
 		lease.Prefix += "purged-"
 	}
 	lease.Job = &tampv1.Job{
-		Inputs: inputs, MayDropTombstones: dropTombstones, WindowSeconds: r.cell.WindowSeconds,
+		Inputs: inputs, MayDropTombstones: dropTombstones, WindowSeconds: r.cell.WindowSeconds, Rewrite: how.rewrite,
 		CutKeys: [][]byte{r.Old.MinKey, append(slices.Clone(r.Old.MaxKey), 0)},
 	}
-	result, err := format.Merger(f).Merge(ctx, worker.NewTask(lease, r.store, ingest))
+	result, err := format.Merger(r.format).Merge(ctx, worker.NewTask(lease, r.store, ingest))
 	files := slices.DeleteFunc(result.Files, func(out *tampv1.File) bool { return !r.keys().Overlaps(out.MinKey, out.MaxKey) })
 	if err != nil || len(files) == 0 {
 		return nil, err

@@ -1,8 +1,10 @@
 package tableops_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -10,8 +12,11 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format"
+	"github.com/quarrystone/tamp/format/parquet"
 	"github.com/quarrystone/tamp/format/sstable"
+	"github.com/quarrystone/tamp/internal/core/predicate"
 	"github.com/quarrystone/tamp/internal/proof/known"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/tableops"
@@ -30,6 +35,12 @@ func newMergedTable(t *testing.T, rule tampv1.MergeRule, targetBytes uint64) str
 func write(t *testing.T, table string, rows ...string) *tampv1.File {
 	ingest := must(startCluster().Client.BeginIngest(t.Context(), table))
 	defer ingest.Close()
+	files := uploadRows(t, ingest, rows)
+	must(ingest.Commit(t.Context(), &tampv1.Run{Files: files}))
+	return files[0]
+}
+
+func uploadRows(t *testing.T, ingest *client.Ingest, rows []string) []*tampv1.File {
 	lease := proto.CloneOf(ingest.Lease.Lease)
 	lease.Table.Policy.TargetFileBytes = 1 << 20
 	writer := must(format.NewRunWriter(t.Context(), worker.NewTask(lease, store(), ingest), sstable.Format))
@@ -39,9 +50,7 @@ func write(t *testing.T, table string, rows ...string) *tampv1.File {
 		key, value, hasValue := strings.Cut(row, "=")
 		parsed = append(parsed, format.Row{Key: []byte(key), Value: []byte(value), Deleted: !hasValue})
 	}
-	files := must(writer.WriteRun(parsed))
-	must(ingest.Commit(t.Context(), &tampv1.Run{Files: files}))
-	return files[0]
+	return must(writer.WriteRun(parsed))
 }
 
 func liveFiles(t *testing.T, table string) (files []*tampv1.File) {
@@ -165,17 +174,16 @@ func TestInputsThatSeveralBackupsKeepStayInOrder(t *testing.T) {
 	requireRows(t, table, "a=3", "b=4")
 }
 
-func TestConsentTakesNoResultWhoseOrderIsAGuess(t *testing.T) {
+func TestConsentBringsNoOverwrittenValueBackBesideABackup(t *testing.T) {
 	table := newMergedTable(t, tampv1.MergeRule_MERGE_RULE_NEWEST_WINS, 0)
 	write(t, table, "a=1")
 	must(startCluster().Client.CreateBackup(t.Context()))
 	write(t, table, "a=2")
-	gone := write(t, table, "b=3")
+	gone := write(t, table, "a=2", "b=3")
 	lose(mergeAll(t, table)[0])
 	lose(gone)
-	if got := must(startCluster().Rebuild(t.Context(), tableops.RebuildOptions{Table: table, AcceptDataLoss: true}))[0]; got.New != nil || !got.Refused {
-		t.Fatalf("the rebuild reports %+v", got)
-	}
+	must(startCluster().Rebuild(t.Context(), tableops.RebuildOptions{Table: table, AcceptDataLoss: true}))
+	requireRows(t, table, "a=2")
 }
 
 func TestALostParquetOutputIsRebuilt(t *testing.T) {
@@ -221,16 +229,116 @@ func TestARebuildBringsNoDeletedRowBackUnasked(t *testing.T) {
 	requireRows(t, table, "a=1", "b=secret", "c=1")
 }
 
-func TestKnownBugARebuildDoesNotRepeatADeletion(t *testing.T) {
-	table := newMergedTable(t, tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, 0)
-	write(t, table, "a=1", "b=1", "c=1")
-	deleteKey(t, table, "b")
+func TestARebuildRepeatsADeletionAndSparesLaterWrites(t *testing.T) {
+	for _, rule := range []tampv1.MergeRule{tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, tampv1.MergeRule_MERGE_RULE_NEWEST_WINS} {
+		table := newMergedTable(t, rule, 0)
+		write(t, table, "a=1", "b=1", "c=1", "d=1")
+		deleteKey(t, table, "b")
+		deleteKey(t, table, "c")
+		lose(mergeAll(t, table)[0])
+		rebuild := func(keys ...string) tableops.RebuiltFile {
+			deleted := &tampv1.DeleteRowsRequest{}
+			for _, key := range keys {
+				deleted.Keys = append(deleted.Keys, &tampv1.KeyRange{MinKey: []byte(key), MaxKey: []byte(key)})
+			}
+			return must(startCluster().Rebuild(t.Context(), tableops.RebuildOptions{Table: table, Deleted: []*tampv1.DeleteRowsRequest{deleted}}))[0]
+		}
+		if got := rebuild("b"); got.New != nil {
+			t.Fatalf("with one of the two keys, the rebuild reports %+v", got)
+		}
+		first := rebuild("c", "b").New
+		requireRows(t, table, "a=1", "d=1")
+
+		write(t, table, "b=later")
+		lose(mergeAll(t, table)[0])
+		lose(first)
+		rebuild("b", "c")
+		requireRows(t, table, "a=1", "b=later", "d=1")
+	}
+}
+
+func TestARebuildRepeatsADeletionByColumns(t *testing.T) {
+	table, c := newParquetTable(), startCluster().Client
+	must(c.AlterTable(t.Context(), &tampv1.AlterTableRequest{Table: table, MergingPaused: new(true), DeletingPaused: new(true)}))
+	for k := range int64(3) {
+		upload(t, table, localFile(t, reading[int64]{1, "acme", k}))
+	}
+	mergeAll(t, table)
+	deletion := &tampv1.DeleteRowsRequest{Table: table, Where: must(predicate.Parse("x = 1"))}
+	must(c.DeleteRows(t.Context(), deletion))
 	lose(mergeAll(t, table)[0])
+	if got := must(startCluster().Rebuild(t.Context(), tableops.RebuildOptions{Table: table, Deleted: []*tampv1.DeleteRowsRequest{deletion}}))[0]; !got.Exact || got.New.Rows != 2 {
+		t.Fatalf("the rebuild reports %+v", got)
+	}
+}
+
+func TestKnownBugARebuildDoesNotRepeatADownsampling(t *testing.T) {
+	type sample struct {
+		Time time.Time `parquet:"time"`
+		X    int64     `parquet:"x"`
+	}
+	table, c := newName(), startCluster().Client
+	must(c.CreateTable(t.Context(), &tampv1.TableSpec{
+		Name: table, Format: "parquet", MergeRule: tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, FormatOptions: `{"sort_by":["time"],"window_by":"time","window_seconds":3600}`,
+	}))
+	must(c.AlterTable(t.Context(), &tampv1.AlterTableRequest{Table: table, MergingPaused: new(true), DeletingPaused: new(true)}))
+	for second := range int64(3) {
+		data, ingest := must(os.ReadFile(localFile(t, sample{time.Unix(second, 0), second}))), must(c.BeginIngestWith(t.Context(), table, parquet.TiedCells))
+		must(ingest.Commit(t.Context(), must(parquet.UploadRuns(t.Context(), c, store(), ingest, parquet.Place{}, "0", bytes.NewReader(data), int64(len(data))))...))
+		ingest.Close()
+	}
+	rule := &tampv1.Downsampling{AgeSeconds: 3600, StepSeconds: 60, Columns: []*tampv1.FoldedColumn{{Column: "x", Aggregate: tampv1.Aggregate_AGGREGATE_SUM}}}
+	must(c.AlterTable(t.Context(), &tampv1.AlterTableRequest{Table: table, Downsampling: rule}))
+	for mergeAll(t, table)[0].Rows > 1 {
+		must(c.AlterTable(t.Context(), &tampv1.AlterTableRequest{Table: table, MergingPaused: new(false)}))
+		time.Sleep(100 * time.Millisecond)
+	}
+	lose(liveFiles(t, table)[0])
 	var wrong error
 	if got := must(startCluster().Rebuild(t.Context(), tableops.RebuildOptions{Table: table}))[0]; !got.Exact {
 		wrong = errors.New(got.Obstacle)
 	}
 	known.Bug(t, wrong)
+}
+
+// replay uploads a batch again, as a producer does that then hears that its sequence is used.
+func replay(t *testing.T, table string, rows ...string) {
+	ingest := must(startCluster().Client.BeginIngest(t.Context(), table))
+	defer ingest.Close()
+	uploadRows(t, ingest, rows)
+}
+
+func TestReplaysStandInForLostAncestorsAtTheirPlaces(t *testing.T) {
+	table := newMergedTable(t, tampv1.MergeRule_MERGE_RULE_NEWEST_WINS, 0)
+	batches := [][]string{{"a=1", "z=1"}, {"a=2", "c=2", "z=2"}, {"b=3", "c=3"}, {"a=4", "z=4"}, {"d=5", "z=5"}}
+	var files []*tampv1.File
+	for _, rows := range batches {
+		files = append(files, write(t, table, rows...))
+	}
+	for _, f := range []*tampv1.File{mergeAll(t, table)[0], files[2], files[3]} {
+		lose(f)
+	}
+	replay(t, table, "b=never", "c=committed")
+	replay(t, table, batches[2]...)
+	if got := must(startCluster().Rebuild(t.Context(), tableops.RebuildOptions{Table: table}))[0]; got.New != nil {
+		t.Fatalf("with one of the two replayed, the rebuild reports %+v", got)
+	}
+	for _, rows := range batches {
+		replay(t, table, rows...)
+	}
+	requireRebuilt(t, table, 1)
+	requireRows(t, table, "a=4", "b=3", "c=3", "d=5", "z=5")
+}
+
+func TestAReplayOfAnyAgeStandsInForALostIngest(t *testing.T) {
+	table := newMergedTable(t, tampv1.MergeRule_MERGE_RULE_NEWEST_WINS, 0)
+	lost := write(t, table, "a=1", "b=1")
+	write(t, table, "a=later")
+	lose(lost)
+	replay(t, table, "a=1", "b=1")
+	replay(t, table, "a=other", "b=rows")
+	requireRebuilt(t, table, 1)
+	requireRows(t, table, "a=later", "b=1")
 }
 
 func deleteKey(t *testing.T, table, key string) {

@@ -61,7 +61,7 @@ func (c *tableDeleteRowsCmd) request(ctx context.Context, out *console, conn *co
 	if err != nil {
 		return nil, err
 	}
-	if request.Keys, err = c.keys(table.Spec); err != nil {
+	if request.Keys, err = keyRanges(table.Spec, c.Key, c.MinKey, c.MaxKey); err != nil {
 		return nil, usageError{err}
 	}
 	request.Id, request.LastDeletion, request.DryRun = table.Id, table.LastDeletion, !c.Yes
@@ -74,13 +74,14 @@ func (c *tableDeleteRowsCmd) request(ctx context.Context, out *console, conn *co
 	return nil, err
 }
 
-func (c *tableDeleteRowsCmd) keys(spec *tampv1.TableSpec) (ranges []*tampv1.KeyRange, _ error) {
+// keyRanges encodes the keys that the flags of a deletion give.
+func keyRanges(spec *tampv1.TableSpec, keys []string, minKey, maxKey string) (ranges []*tampv1.KeyRange, _ error) {
 	var ends [][2]string
-	for _, key := range c.Key {
+	for _, key := range keys {
 		ends = append(ends, [2]string{key, key})
 	}
-	if c.MinKey != "" || c.MaxKey != "" {
-		ends = append(ends, [2]string{c.MinKey, c.MaxKey})
+	if minKey != "" || maxKey != "" {
+		ends = append(ends, [2]string{minKey, maxKey})
 	}
 	for _, end := range ends {
 		r := &tampv1.KeyRange{MinKey: append([]byte(nil), end[0]...), MaxKey: append([]byte(nil), end[1]...)}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/quarrystone/tamp/internal/core/predicate"
 	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/tableops"
@@ -16,10 +17,14 @@ const namedAncestors = 20
 
 type tableRebuildCmd struct {
 	tableArg
-	Contents       bool `help:"Also find files that have the right size and other rows, by reading the whole table."`
-	DryRun         bool `commandLineOnly:"" help:"Only look for the files to merge."`
-	AcceptDataLoss bool `commandLineOnly:"" help:"Where the result does not match, take it all the same. Rows are then missing, and in a newest-wins table older values may show again."`
-	UndoDeletions  bool `commandLineOnly:"" help:"With --accept-data-loss: go on in a table from which rows have been deleted, although they may come back. Then repeat those deletions."`
+	Contents       bool     `help:"Also find files that have the right size and other rows, by reading the whole table."`
+	DryRun         bool     `commandLineOnly:"" help:"Only look for the files to merge."`
+	AcceptDataLoss bool     `commandLineOnly:"" help:"Where the result does not match, take it all the same. Rows are then missing, and in a newest-wins table older values may show again."`
+	UndoDeletions  bool     `commandLineOnly:"" help:"With --accept-data-loss: go on in a table from which rows have been deleted, although they may come back. Then repeat those deletions."`
+	DeletedWhere   string   `placeholder:"PREDICATE" commandLineOnly:"" help:"Repeat on the ancestors a deletion that had this --where."`
+	DeletedKey     []string `placeholder:"KEY" sep:"none" commandLineOnly:"" help:"The same for its --key. It may be repeated."`
+	DeletedMinKey  string   `placeholder:"KEY" commandLineOnly:"" help:"The same for its --min-key."`
+	DeletedMaxKey  string   `placeholder:"KEY" commandLineOnly:"" help:"The same for its --max-key."`
 	connectFlags
 }
 
@@ -31,8 +36,35 @@ func (c *tableRebuildCmd) Run(ctx context.Context, out *console) error {
 	if c.UndoDeletions && !c.AcceptDataLoss {
 		return usagef("--undo-deletions goes with --accept-data-loss")
 	}
+	deleted, err := c.deleted(ctx)
+	if err != nil {
+		return err
+	}
 	return rebuildTable(ctx, out, c.connectFlags, tableops.RebuildOptions{
-		Table: c.Table, Contents: c.Contents, DryRun: c.DryRun, AcceptDataLoss: c.AcceptDataLoss, UndoDeletions: c.UndoDeletions,
+		Table: c.Table, Contents: c.Contents, DryRun: c.DryRun, AcceptDataLoss: c.AcceptDataLoss, UndoDeletions: c.UndoDeletions, Deleted: deleted,
+	})
+}
+
+// deleted returns the deletion that the flags describe, if they do.
+func (c *tableRebuildCmd) deleted(ctx context.Context) (_ []*tampv1.DeleteRowsRequest, err error) {
+	if c.DeletedWhere == "" && len(c.DeletedKey) == 0 && c.DeletedMinKey == "" && c.DeletedMaxKey == "" {
+		return nil, nil
+	}
+	deletion := &tampv1.DeleteRowsRequest{}
+	if c.DeletedWhere != "" {
+		if deletion.Where, err = predicate.Parse(c.DeletedWhere); err != nil {
+			return nil, usagef("--deleted-where: %v", err)
+		}
+	}
+	return []*tampv1.DeleteRowsRequest{deletion}, c.call(ctx, func(ctx context.Context, conn *connection) error {
+		table, err := conn.GetTable(ctx, c.Table)
+		if err != nil {
+			return err
+		}
+		if deletion.Keys, err = keyRanges(table.Spec, c.DeletedKey, c.DeletedMinKey, c.DeletedMaxKey); err != nil {
+			return usageError{err}
+		}
+		return nil
 	})
 }
 
@@ -64,7 +96,7 @@ func printRebuilt(out *console, table string, f tableops.RebuiltFile) {
 	what := fmt.Sprintf("%s of table %s (%s)", f.Old.Path, table, words.Plural(f.Old.Rows, "row"))
 	switch {
 	case f.Exact:
-		say("Rebuilt %s from %s.", what, words.Plural(len(f.Survivors), "file"))
+		say("Rebuilt %s from %s.", what, words.Plural(len(f.Survivors)+len(f.Spares), "file"))
 		return
 	case f.Obstacle == "":
 		say("Would rebuild %s from %s.", what, words.Plural(len(f.Survivors), "file"))
@@ -91,13 +123,13 @@ func printRebuilt(out *console, table string, f tableops.RebuiltFile) {
 		say(`  Do not remove the file before you have saved the rows of those. See "Rebuilding a file" in docs/data.md.`)
 	case len(f.Survivors) > 0:
 		name("Kept ancestor", f.Survivors)
-		say(`  Put back what is lost, and repeat this. Or, to keep the rows that survive, run "tamp table rebuild %s --accept-data-loss".`, table)
+		say(`  Put back what is lost, or have its producers replay their latest sequences, and repeat this. Or, to keep the rows that survive, run "tamp table rebuild %s --accept-data-loss".`, table)
 	default:
 		for _, in := range f.Ingests {
-			say("  It has rows of sequence %d of producer %q. After a recovery, a replay of that sequence takes its place.", in.Sequence, in.Producer)
+			say("  It has rows of sequence %d of producer %q. Have that replayed, and repeat this.", in.Sequence, in.Producer)
 		}
-		if len(f.Ingests) == 0 && len(f.Lost) == 0 {
-			say("  If a producer wrote it, and a recovery gave it up, a replay of that sequence takes its place.")
+		if len(f.Ingests) == 0 {
+			say("  If producers wrote its rows, have them replay their latest sequences, and repeat this.")
 		}
 		say(`  If you have a copy, see "tamp table replace-file". If its rows are nowhere else, "tamp table remove-file" gives them up.`)
 	}

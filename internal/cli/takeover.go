@@ -99,13 +99,13 @@ func printTakeover(out *console, shards []*tampv1.ShardTakeover) {
 		return
 	}
 	adopting := 0
-	var files, missing, ofBackups uint64
+	var files, missing, givenUp, ofBackups uint64
 	for _, s := range shards {
 		if s.Adopts {
 			adopting++
 		}
 		files, missing = files+s.Files.GetFiles(), missing+s.Files.GetMissingFiles()
-		ofBackups += s.Files.GetMissingOfBackups()
+		givenUp, ofBackups = givenUp+s.Files.GetGivenUpBefore(), ofBackups+s.Files.GetMissingOfBackups()
 		for _, fault := range s.Faults {
 			fmt.Fprintln(out.stderr, "Passed over:", words.Printable(fault))
 		}
@@ -116,7 +116,10 @@ func printTakeover(out *console, shards []*tampv1.ShardTakeover) {
 	if newest := slices.MaxFunc(shards, func(a, b *tampv1.ShardTakeover) int { return cmp.Compare(a.HeadUnixMs, b.HeadUnixMs) }); newest.Head != "" {
 		fmt.Fprintf(out.stdout, "The store's history ends at %s, and was last written by %s.\n", time.UnixMilli(newest.HeadUnixMs).UTC().Format(time.RFC3339), words.Printable(newest.Writer))
 	}
-	fmt.Fprintf(out.stdout, "Shards that go on from the store: %d. From their own disks: %d.\nFiles needed: %d; missing from the store: %d.\n", adopting, len(shards)-adopting, files, missing)
+	fmt.Fprintf(out.stdout, "Shards that go on from the store: %d. From their own disks: %d.\nFiles needed: %d; missing from the store: %d.\n", adopting, len(shards)-adopting, files, missing+givenUp)
+	if givenUp > 0 {
+		fmt.Fprintf(out.stdout, "Missing files that were given up before, and that tables still list: %d. \"tamp status\" names those tables, which cannot be read.\n", givenUp)
+	}
 	if ofBackups > 0 {
 		fmt.Fprintf(out.stdout, "Missing files that are in no table, and that only backups need: %d.\n", ofBackups)
 	}

@@ -77,6 +77,8 @@ func (o Operator) noteLack(ctx context.Context, check *tampv1.StoreCheck, at pla
 	for path, bytes := range l.live {
 		if counts(path, bytes) {
 			noteMissing(check, path)
+		} else {
+			check.GivenUpBefore++
 		}
 	}
 	for path, bytes := range l.kept {

@@ -20,15 +20,52 @@ import (
 type Plan struct {
 	// Inputs are in the store, and are oldest first.
 	Inputs []string
-	// Lost are missing, and have no known ancestors. Their rows are not in the inputs.
+	// Lost are missing, have no known ancestors, and are oldest first too. Their rows are not in the inputs.
 	Lost []string
 	// SetAside are in the store, and are left out because their own ancestors are read.
 	SetAside []string
 	// OrderGuessed is set if no record gives the whole order of the inputs.
 	OrderGuessed bool
+	// The inputs and the lost files together, oldest first.
+	sources []string
 }
 
+// With returns the inputs, and among them the files that stand in for some lost ones, by the lost ones' paths.
+func (p Plan) With(standIns map[string]string) (inputs []string) {
+	lost := setOf(p.Lost)
+	for _, path := range p.sources {
+		if !lost[path] {
+			inputs = append(inputs, path)
+		} else if standIn, has := standIns[path]; has {
+			inputs = append(inputs, standIn)
+		}
+	}
+	return inputs
+}
+
+func setOf(paths []string) map[string]bool {
+	set := make(map[string]bool, len(paths))
+	for _, path := range paths {
+		set[path] = true
+	}
+	return set
+}
+
+// A Reading says what a plan assumes of the rows that merges dropped with their tombstones, which no record shows.
+type Reading int
+
+// In a newest-wins table, a rebuild tries these in turn.
+const (
+	// Plain assumes that each such tombstone is among the file's ancestors, and that no later row has its key.
+	Plain Reading = iota
+	// WithDeadEnds also reads the inputs of the merges that took some of the ancestors' rows and left none.
+	WithDeadEnds
+	// KeysWrittenAgain does so too, and takes a file that may have been moved into the oldest run to be newer than all that was merged there.
+	KeysWrittenAgain
+)
+
 type planner struct {
+	merges  []*tampv1.PastMerge
 	makers  map[string]*tampv1.PastMerge
 	has     func(path string) bool
 	opened  map[*tampv1.PastMerge]bool
@@ -36,8 +73,8 @@ type planner struct {
 }
 
 // Of plans the rebuild of a file. has reports whether an ancestor is in the store, and may be asked again about the same one.
-func Of(path string, trace *tampv1.FileTrace, has func(path string) bool) Plan {
-	p := &planner{makers: map[string]*tampv1.PastMerge{}, opened: map[*tampv1.PastMerge]bool{}}
+func Of(path string, trace *tampv1.FileTrace, reading Reading, has func(path string) bool) Plan {
+	p := &planner{merges: trace.GetMerges(), makers: map[string]*tampv1.PastMerge{}, opened: map[*tampv1.PastMerge]bool{}}
 	p.has = func(other string) bool { return other != path && has(other) }
 	for _, merge := range trace.GetMerges() {
 		p.makers[merge.GetPrefix()] = merge
@@ -47,8 +84,16 @@ func Of(path string, trace *tampv1.FileTrace, has func(path string) bool) Plan {
 		var plan Plan
 		before := len(p.opened)
 		p.descent = map[*tampv1.PastMerge]bool{}
-		if p.visit(path, &plan, map[*tampv1.PastMerge]bool{}); len(p.opened) == before {
-			p.sortOldestFirst(plan.Inputs)
+		visited := map[*tampv1.PastMerge]bool{}
+		p.visit(path, &plan, visited)
+		for _, merge := range p.merges {
+			if reading != Plain && merge.GetDeadEnd() && p.sharesRowsWithOpened(merge) {
+				p.open(merge, &plan, visited)
+			}
+		}
+		if len(p.opened) == before {
+			p.sortOldestFirst(reading, plan.sources, plan.Lost)
+			plan.Inputs = plan.With(nil)
 			return plan
 		}
 	}
@@ -68,7 +113,7 @@ func Orders(trace *tampv1.FileTrace) iter.Seq[*tampv1.FileTrace] {
 				return
 			}
 			first := trace.Merges[i]
-			merges[i] = &tampv1.PastMerge{Prefix: first.Prefix, Position: first.Position, OrderGuessed: true}
+			merges[i] = &tampv1.PastMerge{Prefix: first.Prefix, Position: first.Position, DeadEnd: first.DeadEnd, OrderGuessed: true}
 			for _, index := range first.OtherOrders[choices[i]].Indexes {
 				merges[i].Inputs = append(merges[i].Inputs, first.Inputs[index])
 			}
@@ -87,14 +132,19 @@ func (p *planner) visit(path string, plan *Plan, visited map[*tampv1.PastMerge]b
 	maker, present := p.makerOf(path), p.has(path)
 	switch {
 	case present && !p.sharesRowsWithOpened(maker):
-		plan.Inputs = append(plan.Inputs, path)
+		plan.sources = append(plan.sources, path)
 		return
 	case maker == nil:
-		plan.Lost = append(plan.Lost, path)
+		plan.Lost, plan.sources = append(plan.Lost, path), append(plan.sources, path)
 		return
 	case present:
 		plan.SetAside = append(plan.SetAside, path)
 	}
+	p.open(maker, plan, visited)
+}
+
+// open reads a merge's inputs in the place of its outputs.
+func (p *planner) open(maker *tampv1.PastMerge, plan *Plan, visited map[*tampv1.PastMerge]bool) {
 	if !visited[maker] {
 		visited[maker], p.opened[maker] = true, true
 		plan.OrderGuessed = plan.OrderGuessed || maker.GetOrderGuessed()

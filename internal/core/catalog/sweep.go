@@ -33,8 +33,9 @@ func (c *Catalog) TakeSuspects() []TableID {
 	return tables
 }
 
-// Unknown returns the paths that a table neither uses nor will ever collect. The function may run on any goroutine.
-func (c *Catalog) Unknown(table TableID, paths []string) func() []string {
+// Unknown returns the paths that a table neither uses nor will ever collect, and the uncommitted uploads too if it is asked.
+// The function may run on any goroutine.
+func (c *Catalog) Unknown(table TableID, paths []string, uncommitted bool) func() []string {
 	image, root, incarnation, issued := c.imageOf(table), c.Settings().GetRoot(), c.Incarnation(), c.sweptTokens()
 	if image == nil {
 		return func() []string { return paths }
@@ -47,7 +48,7 @@ func (c *Catalog) Unknown(table TableID, paths []string) func() []string {
 		for _, path := range paths {
 			n, ok := rules.ParsePath(root, path)
 			ok = ok && n.Table == table
-			if !ok || n.Incarnation != incarnation || !issued.Has(n.Counter) || doubted.Has(n.Counter) {
+			if uncommitted || !ok || n.Incarnation != incarnation || !issued.Has(n.Counter) || doubted.Has(n.Counter) {
 				unknown, doubtful[n] = append(unknown, path), true
 			}
 		}

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
@@ -22,29 +24,55 @@ func Trace(im *table.Image, path string) *tampv1.FileTrace {
 	files := run.AppendFiles(nil)
 	file := files[slices.IndexFunc(files, func(f File) bool { return im.Path(f.Origin, f.Name) == path })]
 	token := file.Origin
-	trace, merges, ages := &tampv1.FileTrace{}, im.RemovalsIn(im.HomeCell(run.Cell)), map[Origin]table.Age{}
-	seen, named := map[Origin]bool{token: true}, 0
-	for queue := []table.Ancestor{{Origin: token, Name: file.Name, Backup: table.NoBackup}}; len(queue) > 0 && !trace.Truncated; queue = queue[1:] {
-		output := queue[0]
-		past, known := merges[output.Origin]
-		if !known {
-			continue
-		}
-		merge := &tampv1.PastMerge{Prefix: im.Path(output.Origin, rules.MarkOf(output.Name)), Position: uint64(past.Position)}
-		inputs := merges.InputsOf(output.Origin, ages, 0)
-		merge.OrderGuessed, merge.OtherOrders = past.OrderGuessed(), merges.OtherOrders(output.Origin, ages, inputs)
-		for _, in := range inputs {
-			if merge.Inputs = append(merge.Inputs, im.Path(in.Origin, in.Name)); !seen[in.Origin] {
-				queue, seen[in.Origin] = append(queue, in), true
+	t := tracer{im: im, removals: im.RemovalsIn(im.HomeCell(run.Cell)), ages: map[Origin]table.Age{}, found: map[Origin]*tampv1.PastMerge{}}
+	trace := &tampv1.FileTrace{Truncated: !t.follow(token, file.Name)}
+	if len(t.found) > 0 {
+		for _, end := range t.removals.DeadEnds(token, files) {
+			if !t.follow(end, file.Name) {
+				break
 			}
+			t.found[end].DeadEnd = true
 		}
-		named += len(merge.Inputs)
-		trace.Merges, trace.Truncated = append(trace.Merges, merge), named > maxTracedFiles
+	}
+	for _, maker := range slices.SortedFunc(maps.Keys(t.found), func(a, b Origin) int { return cmp.Compare(b.Counter, a.Counter) }) {
+		trace.Merges = append(trace.Merges, t.found[maker])
 	}
 	if len(trace.Merges) == 0 && token != table.ImportedOrigin {
 		trace.Ingests = ingestsLike(im, token)
 	}
 	return trace
+}
+
+type tracer struct {
+	im       *table.Image
+	removals table.Removals
+	ages     map[Origin]table.Age
+	found    map[Origin]*tampv1.PastMerge
+	named    int
+}
+
+// follow finds the merge that wrote a file, and those before it. It reports whether there was room for all.
+func (t *tracer) follow(token Origin, name string) bool {
+	for queue := []table.Ancestor{{Origin: token, Name: name}}; len(queue) > 0; queue = queue[1:] {
+		output := queue[0]
+		past, known := t.removals[output.Origin]
+		if !known || t.found[output.Origin] != nil {
+			continue
+		}
+		if t.named > maxTracedFiles {
+			return false
+		}
+		inputs := t.removals.InputsOf(output.Origin, t.ages, 0)
+		merge := &tampv1.PastMerge{
+			Prefix: t.im.Path(output.Origin, rules.MarkOf(output.Name)), Position: uint64(past.Position),
+			OrderGuessed: past.OrderGuessed(), OtherOrders: t.removals.OtherOrders(output.Origin, t.ages, inputs),
+		}
+		for _, in := range inputs {
+			merge.Inputs = append(merge.Inputs, t.im.Path(in.Origin, in.Name))
+		}
+		queue, t.found[output.Origin], t.named = append(queue, inputs...), merge, t.named+len(inputs)
+	}
+	return true
 }
 
 // ingestsLike returns the remembered commits that had just the rows of a token's live files.

@@ -44,11 +44,11 @@ type PastMerge struct {
 // OrderGuessed reports whether no record gives the whole order of the inputs.
 func (m PastMerge) OrderGuessed() bool { return len(m.lists) > 1 }
 
-// removals has a cell's merges, by the token that wrote the outputs.
-type removals map[runstore.Origin]PastMerge
+// Removals has a cell's merges, by the token that wrote the outputs.
+type Removals map[runstore.Origin]PastMerge
 
-func (im *Image) RemovalsIn(cell runstore.Cell) removals {
-	found := removals{}
+func (im *Image) RemovalsIn(cell runstore.Cell) Removals {
+	found := Removals{}
 	add := func(by runstore.Successor, files iter.Seq2[runstore.Origin, string], backup uint64) {
 		// A commit that replaced cells has no position, and its rows did not come from the files that it removed.
 		if by.At.Position == 0 || im.state.HomeCell(by.At.Cell) != cell {
@@ -86,8 +86,28 @@ func (im *Image) RemovalsIn(cell runstore.Cell) removals {
 	return found
 }
 
+// DeadEnds returns the merges before a token's whose outputs are neither in a record nor among some live files, the latest first.
+func (r Removals) DeadEnds(before runstore.Origin, live []runstore.File) (ends []runstore.Origin) {
+	hasOutput := map[runstore.Origin]bool{}
+	for i := range live {
+		hasOutput[live[i].Origin] = true
+	}
+	for _, merge := range r {
+		for _, in := range slices.Concat(merge.lists...) {
+			hasOutput[in.Origin] = true
+		}
+	}
+	for token := range r {
+		if !hasOutput[token] && token.Counter < before.Counter {
+			ends = append(ends, token)
+		}
+	}
+	slices.SortFunc(ends, func(a, b runstore.Origin) int { return cmp.Compare(b.Counter, a.Counter) })
+	return ends
+}
+
 // OtherOrders returns the other ways to interleave a merge's lists, for a rebuild to try against the digest.
-func (r removals) OtherOrders(token runstore.Origin, ages map[runstore.Origin]Age, first []Ancestor) (orders []*tampv1.InputOrder) {
+func (r Removals) OtherOrders(token runstore.Origin, ages map[runstore.Origin]Age, first []Ancestor) (orders []*tampv1.InputOrder) {
 	if !r[token].OrderGuessed() {
 		return nil
 	}
@@ -112,7 +132,7 @@ func (r removals) OtherOrders(token runstore.Origin, ages map[runstore.Origin]Ag
 // InputsOf joins a merge's lists. No record says how they interleave, so it goes by the age of each input's first rows.
 // Where the same backup was the first to have those, guess 0 goes by their tokens. Guess n lets the first list win n-1 such ties,
 // and lose the rest. If the order is wrong in a newest-wins table, the rebuilt file has another digest, and is refused.
-func (r removals) InputsOf(token runstore.Origin, ages map[runstore.Origin]Age, guess int) (inputs []Ancestor) {
+func (r Removals) InputsOf(token runstore.Origin, ages map[runstore.Origin]Age, guess int) (inputs []Ancestor) {
 	lists, wins := slices.Clone(r[token].lists), guess-1
 	for {
 		if lists = slices.DeleteFunc(lists, func(list []Ancestor) bool { return len(list) == 0 }); len(lists) == 0 {
@@ -133,7 +153,7 @@ func (r removals) InputsOf(token runstore.Origin, ages map[runstore.Origin]Age, 
 }
 
 // ageOf returns the age of the oldest among a file and its known ancestors.
-func (r removals) ageOf(f Ancestor, ages map[runstore.Origin]Age) Age {
+func (r Removals) ageOf(f Ancestor, ages map[runstore.Origin]Age) Age {
 	if _, known := ages[f.Origin]; !known {
 		ages[f.Origin] = Age{f.Backup, f.Origin.Counter}
 		for _, in := range slices.Concat(r[f.Origin].lists...) {

@@ -3,8 +3,6 @@ package disaster
 import (
 	"strings"
 	"testing"
-
-	"github.com/quarrystone/tamp/internal/proof/known"
 )
 
 // A copy of the bucket has a merge's commit and its inputs, but not yet its output.
@@ -85,11 +83,11 @@ func TestAReplayWhoseRowsAreLostIsNotCalledADuplicate(t *testing.T) {
 	for _, giveUp := range []string{"rebuild", "remove-file"} {
 		t.Run(giveUp, func(t *testing.T) {
 			r := loseAMergedIngest(t)
-			r.wantRefusedPut("sequence used", "t", 2)
 			if giveUp == "rebuild" {
 				r.tamp("table", "rebuild", "t", "--accept-data-loss")
 				r.wantRows("t", 1)
 			} else {
+				r.wantRefusedPut("sequence used", "t", 2)
 				r.tamp("table", "remove-file", "t", r.liveFiles("t")[0], "--yes", "--force")
 			}
 			r.wantRefusedPut("sequence used", "t", 2)
@@ -97,8 +95,25 @@ func TestAReplayWhoseRowsAreLostIsNotCalledADuplicate(t *testing.T) {
 	}
 }
 
-func TestKnownBugAReplayDoesNotBringBackAnIngestThatWasMerged(t *testing.T) {
-	known.Bug(t, loseAMergedIngest(t).put("t", 2))
+func TestARebuildAfterAReplayBringsBackAnIngestThatWasMerged(t *testing.T) {
+	r := loseAMergedIngest(t)
+	r.wantFailure("still lacks 1 file", "table", "rebuild", "t")
+	r.wantRefusedPut("sequence used", "t", 1)
+	r.wantRefusedPut("sequence used", "t", 2)
+	r.tamp("table", "rebuild", "t")
+	r.wantRows("t", 2)
+	r.awaitUnreadable(false)
+}
+
+func TestASecondRestoreCountsTheFilesThatTheFirstGaveUp(t *testing.T) {
+	r := loseAMergedIngest(t)
+	r.awaitUnreadable(true)
+	r.awaitShipped()
+	r.takeDisks()
+	r.boot(nil)
+	if report := r.tamp(r.restore("latest", r.store)...); !strings.Contains(report, "missing from the store: 1.") || !strings.Contains(report, "cannot be read") {
+		t.Errorf("the second restore says: %s", report)
+	}
 }
 
 func (o operator) awaitUnreadable(want bool) {

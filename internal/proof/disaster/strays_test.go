@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/quarrystone/tamp/internal/proof/known"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -28,13 +27,10 @@ func rollBackAMerge(t *testing.T) (_ *rig, inputs []string) {
 	return r, inputs
 }
 
-func TestKnownBugARebuildDoesNotUseInputsThatARollbackBroughtBack(t *testing.T) {
+func TestARebuildUsesTheInputsThatARollbackBroughtBack(t *testing.T) {
 	r, _ := rollBackAMerge(t)
-	_, err := r.run("", "table", "rebuild", "t")
-	if err != nil {
-		r.wantError(err, "still lacks 1 file")
-	}
-	known.Bug(t, err)
+	r.tamp("table", "rebuild", "t")
+	r.wantRows("t", 2)
 }
 
 func TestRemovingALostFileNamesTheDeletedInputsThatARollbackBroughtBack(t *testing.T) {

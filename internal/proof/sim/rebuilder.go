@@ -59,7 +59,7 @@ func (h *holder) rebuild(spec *tampv1.TableSpec, lost *tampv1.Run) bool {
 		return false
 	}
 	trace := catalog.Trace(shard.Table(spec.GetName()).Image(), old.GetPath())
-	plan := ancestry.Of(old.GetPath(), trace, func(path string) bool { return h.store.objects[path] != nil && !h.store.objects[path].damaged })
+	plan := ancestry.Of(old.GetPath(), trace, ancestry.Plain, func(path string) bool { return h.store.objects[path] != nil && !h.store.objects[path].damaged })
 	careless := len(plan.Inputs) > 1 && h.oneIn(4)
 	if careless {
 		plan.Inputs = plan.Inputs[1:]

@@ -24,7 +24,7 @@ func (s *Service) FindUnknown(ctx context.Context, req *tampv1.FindUnknownReques
 		method: tampv1.Tamp_FindUnknown_FullMethodName, request: req,
 		local: func(shard uint32) error {
 			var judge func() []string
-			if err := s.withTables(ctx, shard, func(c *catalog.Catalog) { judge = c.Unknown(catalog.TableID(req.TableId), req.Paths) }); err != nil {
+			if err := s.withTables(ctx, shard, func(c *catalog.Catalog) { judge = c.Unknown(catalog.TableID(req.TableId), req.Paths, req.Uncommitted) }); err != nil {
 				return err
 			}
 			resp = &tampv1.FindUnknownResponse{Paths: judge()}

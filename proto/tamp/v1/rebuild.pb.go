@@ -130,8 +130,8 @@ func (x *TraceFileRequest) GetPath() string {
 // Where a live file's rows came from, as far as the catalog remembers.
 type FileTrace struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The merge that wrote the file, then the merges that wrote its inputs, and so on. It is empty if a writer
-	// committed the file, or if the merge's inputs have been deleted.
+	// The merge that wrote the file, the merges that wrote its inputs and so on, and the cell's earlier dead ends, the latest first.
+	// It is empty if a writer committed the file, or if the merge's inputs have been deleted.
 	Merges []*PastMerge `protobuf:"bytes,1,rep,name=merges,proto3" json:"merges,omitempty"`
 	// There were more ancestors than one answer has room for. Those of the earliest generations are left out.
 	Truncated bool `protobuf:"varint,2,opt,name=truncated,proto3" json:"truncated,omitempty"`
@@ -203,7 +203,9 @@ type PastMerge struct {
 	OtherOrders  []*InputOrder `protobuf:"bytes,3,rep,name=other_orders,json=otherOrders,proto3" json:"other_orders,omitempty"`
 	OrderGuessed bool          `protobuf:"varint,4,opt,name=order_guessed,json=orderGuessed,proto3" json:"order_guessed,omitempty"`
 	// The position of the run that the outputs joined.
-	Position      uint64 `protobuf:"varint,5,opt,name=position,proto3" json:"position,omitempty"`
+	Position uint64 `protobuf:"varint,5,opt,name=position,proto3" json:"position,omitempty"`
+	// No output of this merge is known, as when tombstones hid all its rows. The file does not descend from it.
+	DeadEnd       bool `protobuf:"varint,6,opt,name=dead_end,json=deadEnd,proto3" json:"dead_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -271,6 +273,13 @@ func (x *PastMerge) GetPosition() uint64 {
 		return x.Position
 	}
 	return 0
+}
+
+func (x *PastMerge) GetDeadEnd() bool {
+	if x != nil {
+		return x.DeadEnd
+	}
+	return false
 }
 
 type InputOrder struct {
@@ -434,13 +443,14 @@ const file_proto_tamp_v1_rebuild_proto_rawDesc = "" +
 	"\tFileTrace\x12*\n" +
 	"\x06merges\x18\x01 \x03(\v2\x12.tamp.v1.PastMergeR\x06merges\x12\x1c\n" +
 	"\ttruncated\x18\x02 \x01(\bR\ttruncated\x12-\n" +
-	"\aingests\x18\x03 \x03(\v2\x13.tamp.v1.PastIngestR\aingests\"\xb4\x01\n" +
+	"\aingests\x18\x03 \x03(\v2\x13.tamp.v1.PastIngestR\aingests\"\xcf\x01\n" +
 	"\tPastMerge\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
 	"\x06inputs\x18\x02 \x03(\tR\x06inputs\x126\n" +
 	"\fother_orders\x18\x03 \x03(\v2\x13.tamp.v1.InputOrderR\votherOrders\x12#\n" +
 	"\rorder_guessed\x18\x04 \x01(\bR\forderGuessed\x12\x1a\n" +
-	"\bposition\x18\x05 \x01(\x04R\bposition\"&\n" +
+	"\bposition\x18\x05 \x01(\x04R\bposition\x12\x19\n" +
+	"\bdead_end\x18\x06 \x01(\bR\adeadEnd\"&\n" +
 	"\n" +
 	"InputOrder\x12\x18\n" +
 	"\aindexes\x18\x01 \x03(\rR\aindexes\"D\n" +

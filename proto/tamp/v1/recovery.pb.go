@@ -555,8 +555,10 @@ type StoreCheck struct {
 	FirstCopyable []string `protobuf:"bytes,772,rep,name=first_copyable,json=firstCopyable,proto3" json:"first_copyable,omitempty"`
 	// For a comparison: the present store did not answer.
 	PresentStoreSilent bool `protobuf:"varint,773,opt,name=present_store_silent,json=presentStoreSilent,proto3" json:"present_store_silent,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The files that tables still list, and that an earlier recovery or move gave up. They are not among missing_files.
+	GivenUpBefore uint64 `protobuf:"varint,774,opt,name=given_up_before,json=givenUpBefore,proto3" json:"given_up_before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreCheck) Reset() {
@@ -652,6 +654,13 @@ func (x *StoreCheck) GetPresentStoreSilent() bool {
 	return false
 }
 
+func (x *StoreCheck) GetGivenUpBefore() uint64 {
+	if x != nil {
+		return x.GivenUpBefore
+	}
+	return 0
+}
+
 var File_proto_tamp_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_recovery_proto_rawDesc = "" +
@@ -704,7 +713,7 @@ const file_proto_tamp_v1_recovery_proto_rawDesc = "" +
 	"\fCheckedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\v\n" +
-	"\t_adopting\"\xa9\x03\n" +
+	"\t_adopting\"\xd2\x03\n" +
 	"\n" +
 	"StoreCheck\x12\x14\n" +
 	"\x05files\x18\x01 \x01(\x04R\x05files\x12#\n" +
@@ -715,7 +724,8 @@ const file_proto_tamp_v1_recovery_proto_rawDesc = "" +
 	"\x12missing_of_backups\x18\x82\x06 \x01(\x04R\x10missingOfBackups\x12\x1b\n" +
 	"\bcopyable\x18\x83\x06 \x01(\x04R\bcopyable\x12&\n" +
 	"\x0efirst_copyable\x18\x84\x06 \x03(\tR\rfirstCopyable\x121\n" +
-	"\x14present_store_silent\x18\x85\x06 \x01(\bR\x12presentStoreSilent\x1a:\n" +
+	"\x14present_store_silent\x18\x85\x06 \x01(\bR\x12presentStoreSilent\x12'\n" +
+	"\x0fgiven_up_before\x18\x86\x06 \x01(\x04R\rgivenUpBefore\x1a:\n" +
 	"\fCheckedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B2Z0github.com/quarrystone/tamp/proto/tamp/v1;tampv1b\x06proto3"

@@ -567,6 +567,13 @@ func (m *StoreCheck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GivenUpBefore != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GivenUpBefore))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.PresentStoreSilent {
 		i--
 		if m.PresentStoreSilent {
@@ -897,6 +904,9 @@ func (m *StoreCheck) SizeVT() (n int) {
 	}
 	if m.PresentStoreSilent {
 		n += 3
+	}
+	if m.GivenUpBefore != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GivenUpBefore))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2572,6 +2582,25 @@ func (m *StoreCheck) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PresentStoreSilent = bool(v != 0)
+		case 774:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GivenUpBefore", wireType)
+			}
+			m.GivenUpBefore = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GivenUpBefore |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2071,7 +2071,9 @@ type FindUnknownRequest struct {
 	// The table, dropped or not, in whose folders they are.
 	TableId uint64 `protobuf:"varint,1,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
 	// At most 10,000.
-	Paths         []string `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"`
+	Paths []string `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"`
+	// Also give the uploads that have not been committed, which Tamp will collect if they never are.
+	Uncommitted   bool `protobuf:"varint,3,opt,name=uncommitted,proto3" json:"uncommitted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2118,6 +2120,13 @@ func (x *FindUnknownRequest) GetPaths() []string {
 		return x.Paths
 	}
 	return nil
+}
+
+func (x *FindUnknownRequest) GetUncommitted() bool {
+	if x != nil {
+		return x.Uncommitted
+	}
+	return false
 }
 
 type FindUnknownResponse struct {
@@ -2768,10 +2777,11 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\"*\n" +
 	"\x12FindObjectResponse\x12\x14\n" +
-	"\x05found\x18\x01 \x01(\bR\x05found\"E\n" +
+	"\x05found\x18\x01 \x01(\bR\x05found\"g\n" +
 	"\x12FindUnknownRequest\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\x04R\atableId\x12\x14\n" +
-	"\x05paths\x18\x02 \x03(\tR\x05paths\"+\n" +
+	"\x05paths\x18\x02 \x03(\tR\x05paths\x12 \n" +
+	"\vuncommitted\x18\x03 \x01(\bR\vuncommitted\"+\n" +
 	"\x13FindUnknownResponse\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\tR\x05paths\"h\n" +
 	"\vInitRequest\x12*\n" +

@@ -1,0 +1,114 @@
+package tableops
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/quarrystone/tamp/internal/columns"
+	"github.com/quarrystone/tamp/internal/core/ancestry"
+	"github.com/quarrystone/tamp/internal/core/rules"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/worker"
+)
+
+// The catalog does not record all that went into a file. So a rebuild tries the likely ways to make it, and the file's digest
+// says which is right. A wrong guess costs a merge, and changes nothing.
+
+// A rebuild tries at most this many recipes of each kind: orders of the ancestors, deletions from them, and choices of spares.
+const maxTries = 64
+
+// A recipe is one way to make the lost file.
+type recipe struct {
+	// They are oldest first, and each is a run of its own.
+	inputs []string
+	// Those of the inputs that no table lists.
+	spares  []string
+	rewrite *tampv1.Rewrite
+}
+
+// A search commits the first result that matches the lost file.
+type search struct {
+	*rebuild
+	tried map[string]bool
+	// left counts the tries that the present kind of recipe may still have.
+	left int
+	err  error
+}
+
+func (r *rebuild) search(ctx context.Context, trace *tampv1.FileTrace, plain ancestry.Plan) error {
+	s := &search{rebuild: r, tried: map[string]bool{}}
+	for _, kind := range []func(){
+		func() { s.tryOrders(ctx, trace) },
+		func() { s.tryDeletions(ctx, r.inRange(plain.Inputs), nil) },
+		func() { s.trySpares(ctx, plain) },
+	} {
+		if s.left = maxTries; s.goesOn() {
+			kind()
+		}
+	}
+	return s.err
+}
+
+func (s *search) goesOn() bool { return s.left > 0 && s.New == nil && s.err == nil }
+
+// tryOnce reports whether the search goes on.
+func (s *search) tryOnce(ctx context.Context, how recipe) bool {
+	if key := strings.Join(how.inputs, "\x00") + how.rewrite.String(); len(how.inputs) > 0 && !s.tried[key] {
+		s.tried[key], s.left = true, s.left-1
+		s.err = s.try(ctx, how, func(*tampv1.File) bool { return false })
+		if _, isBad := errors.AsType[*worker.BadInputError](s.err); isBad {
+			s.err = nil // Another recipe may do without that file.
+		}
+	}
+	return s.goesOn()
+}
+
+func (s *search) tryOrders(ctx context.Context, trace *tampv1.FileTrace) {
+	guesses := 0
+	for guess := range ancestry.Orders(trace) {
+		for _, reading := range []ancestry.Reading{ancestry.Plain, ancestry.WithDeadEnds, ancestry.KeysWrittenAgain} {
+			var plan ancestry.Plan
+			// In an append-only table, the order changes no digest.
+			if plan, s.err = s.plan(ctx, guess, reading); s.err != nil || !s.tryOnce(ctx, recipe{inputs: s.inRange(plan.Inputs)}) || !s.newestWins() {
+				return
+			}
+		}
+		if guesses++; guesses == maxTries {
+			return
+		}
+	}
+}
+
+// tryDeletions repeats the deletions that the caller has named. A deletion spares the rows that were written after it, and
+// nothing says which inputs have those. So it covers all the inputs at first, and one fewer at each try.
+func (s *search) tryDeletions(ctx context.Context, inputs, spares []string) {
+	for through := len(inputs); through > 0 && len(s.deletions) > 0; through-- {
+		rewrite := &tampv1.Rewrite{}
+		for _, d := range s.deletions {
+			rewrite.Deletes = append(rewrite.Deletes, &tampv1.RowFilter{Through: uint64(through), Keys: d.Keys, Condition: d.Condition})
+		}
+		if !s.tryOnce(ctx, recipe{inputs, spares, rewrite}) {
+			return
+		}
+	}
+}
+
+// filtersOf checks some deletions against a table's columns.
+func filtersOf(deletions []*tampv1.DeleteRowsRequest, spec *tampv1.TableSpec) (filters []*tampv1.RowFilter, err error) {
+	for _, d := range deletions {
+		filter := &tampv1.RowFilter{}
+		if filter.Keys, err = rules.SortKeyRanges(d.GetKeys()); err == nil && d.GetWhere() != nil {
+			var schema *columns.Schema
+			if schema, err = columns.Load(spec); err == nil {
+				filter.Condition, err = schema.Bind(d.Where)
+			}
+		}
+		if err != nil {
+			return nil, fmt.Errorf("table %q cannot take the deletion that is to be repeated: %w", spec.GetName(), err)
+		}
+		filters = append(filters, filter)
+	}
+	return filters, nil
+}

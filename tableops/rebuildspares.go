@@ -1,0 +1,239 @@
+package tableops
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"iter"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/quarrystone/tamp/internal/core/ancestry"
+	"github.com/quarrystone/tamp/internal/core/rules"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
+)
+
+// A spare is an object in a table's folder that the catalog does not know. Two kinds may have rows that the store has lost:
+//
+//   - The uploads of a replay. The catalog keeps no digest of a merged file, so it cannot tell that a replay has a lost ancestor's
+//     rows, and adds nothing. But the sweep keeps a table's orphans for as long as the table lacks a file.
+//   - Inputs that Tamp had deleted, and that a store which was rolled back has again.
+//
+// Say that the ingests a and b were merged into x, and that b and x are lost. The producer replays b, which uploads b2.
+// The merge of a and b2 has the digest of x, so it takes the place of x.
+
+const (
+	// It starts the names of a rebuild's own outputs, so that no later rebuild takes those of failed tries for spares.
+	rebuiltMark = "rebuilt-"
+	// A rebuild looks into at most this many spares for each lost file, the latest first.
+	maxSpares = 2000
+)
+
+// spares finds those of one table.
+type spares struct {
+	conn     *connection
+	store    *s3store.Store
+	table    *tampv1.Table
+	byFolder map[string][]string
+	// Writers now upload to this folder, which is another than the lost files' after a recovery.
+	present string
+}
+
+// near returns the spares that are beside a file or among the present uploads, by rising token.
+func (s *spares) near(ctx context.Context, file string) (found []string, _ error) {
+	if s.byFolder == nil {
+		ingest, err := s.conn.beginCopy(ctx, s.table.Spec.Name)
+		if err != nil {
+			return nil, err
+		}
+		s.byFolder, s.present = map[string][]string{}, path.Dir(ingest.Path("any"))
+		ingest.Close()
+	}
+	folders := []string{s.present}
+	if s.tokenOf(file) != 0 && path.Dir(file) != s.present {
+		folders = append(folders, path.Dir(file))
+	}
+	for _, folder := range folders {
+		if _, listed := s.byFolder[folder]; !listed {
+			paths, err := s.list(ctx, folder)
+			if err != nil {
+				return nil, err
+			}
+			s.byFolder[folder] = paths
+		}
+		found = append(found, s.byFolder[folder]...)
+	}
+	slices.SortFunc(found, s.byToken)
+	return found, nil
+}
+
+func (s *spares) list(ctx context.Context, folder string) (found []string, _ error) {
+	const judgedAtOnce = 5 * s3store.PageSize
+	var paths []string
+	for after, more := "", true; more; {
+		page, err := s.store.List(ctx, folder+"/", after)
+		if err != nil {
+			return nil, err
+		}
+		for _, e := range page {
+			if after = e.Path; s.tokenOf(e.Path) != 0 && !strings.HasPrefix(ownName(e.Path), rebuiltMark) {
+				paths = append(paths, e.Path)
+			}
+		}
+		if more = len(page) == s3store.PageSize; len(paths) >= judgedAtOnce || !more && len(paths) > 0 {
+			asking, cancel := s.conn.Bound(ctx)
+			unused, err := s.conn.FindUnused(asking, s.table.Id, paths)
+			if cancel(); err != nil {
+				return nil, err
+			}
+			found, paths = append(found, unused...), nil
+		}
+	}
+	return found, nil
+}
+
+// tokenOf returns the counter of the token under which a file was written, or 0 if the path is not one of Tamp's.
+func (s *spares) tokenOf(file string) uint64 {
+	if name, ok := rules.ParsePath(s.conn.Node.GetSettings().GetRoot(), file); ok {
+		return name.Counter
+	}
+	return 0
+}
+
+func (s *spares) byToken(a, b string) int {
+	return cmp.Or(cmp.Compare(s.tokenOf(a), s.tokenOf(b)), cmp.Compare(a, b))
+}
+
+// ownName returns what a file's writer put after the lease's prefix.
+func ownName(file string) string {
+	_, name, _ := strings.Cut(path.Base(file), "-")
+	return name
+}
+
+// trySpares puts spares in the places of a plan's lost files. A lost file with no ancestors is itself the only such place.
+func (s *search) trySpares(ctx context.Context, plan ancestry.Plan) {
+	if len(plan.Lost) == 0 || !canInspect(s.table.Spec) {
+		return
+	}
+	var near []string
+	if near, s.err = s.spares.near(ctx, s.Old.Path); s.err != nil {
+		return
+	}
+	near = near[max(0, len(near)-maxSpares):]
+	if s.err = s.lookFor(ctx, near); s.err != nil {
+		return
+	}
+	near = s.inRange(near)
+	if plan.Lost[0] == s.Old.Path {
+		s.tryInPlaceOfItself(ctx, near)
+		return
+	}
+	steps := 0
+	for chosen := range choices(s.likeliestFirst(near, plan), len(plan.Lost)) {
+		// Replays come in the order of their originals. Where there are fewer than lost files, any of the places may be theirs.
+		slices.SortFunc(chosen, s.spares.byToken)
+		for places := range combinations(plan.Lost, len(chosen)) {
+			standIns := map[string]string{}
+			for i, lost := range places {
+				standIns[lost] = chosen[i]
+			}
+			inputs := s.inRange(plan.With(standIns))
+			if s.tryOnce(ctx, recipe{inputs: inputs, spares: chosen}) {
+				s.tryDeletions(ctx, inputs, chosen)
+			}
+			// Many choices of places give the same inputs, and those use up no try.
+			if steps++; !s.goesOn() || steps == maxTries*maxTries {
+				return
+			}
+			if !s.newestWins() {
+				break
+			}
+		}
+	}
+}
+
+// tryInPlaceOfItself tries each spare that looks like the lost file, and then the merge of all that were written before it.
+func (s *search) tryInPlaceOfItself(ctx context.Context, near []string) {
+	for _, spare := range slices.Backward(near) {
+		if only := []string{spare}; looksLike(s.found[spare], s.Old) && !s.tryOnce(ctx, recipe{inputs: only, spares: only}) {
+			return
+		}
+	}
+	earlier := slices.DeleteFunc(near, func(spare string) bool { return s.spares.tokenOf(spare) >= s.spares.tokenOf(s.Old.Path) })
+	s.tryOnce(ctx, recipe{inputs: earlier, spares: earlier})
+}
+
+func looksLike(a, b *tampv1.File) bool {
+	return a.Rows == b.Rows && bytes.Equal(a.MinKey, b.MinKey) && bytes.Equal(a.MaxKey, b.MaxKey)
+}
+
+// likeliestFirst puts the latest spares first, since a lagging copy lacks the latest ingests. But one that looks like a survivor, or like
+// a later spare, is probably its replay. And one with another name than any lost file probably belongs to another cell.
+func (s *search) likeliestFirst(near []string, plan ancestry.Plan) []string {
+	type look struct {
+		rows           uint64
+		minKey, maxKey string
+	}
+	seen, lostNames := map[look]bool{}, map[string]bool{}
+	isNew := func(f *tampv1.File) bool {
+		l := look{f.Rows, string(f.MinKey), string(f.MaxKey)}
+		defer func() { seen[l] = true }()
+		return !seen[l]
+	}
+	for _, input := range plan.Inputs {
+		isNew(s.found[input])
+	}
+	for _, lost := range plan.Lost {
+		lostNames[ownName(lost)] = true
+	}
+	var likely, repeats, others []string
+	for _, spare := range slices.Backward(near) {
+		switch {
+		case !lostNames[ownName(spare)]:
+			others = append(others, spare)
+		case isNew(s.found[spare]):
+			likely = append(likely, spare)
+		default:
+			repeats = append(repeats, spare)
+		}
+	}
+	return slices.Concat(likely, repeats, others)
+}
+
+// choices yields sets of at most so many items. It starts with the first items in each number, and then goes through the others.
+func choices(items []string, most int) iter.Seq[[]string] {
+	most = min(most, len(items))
+	return func(yield func([]string) bool) {
+		for size := most; size > 0; size-- {
+			if !yield(slices.Clone(items[:size])) {
+				return
+			}
+		}
+		for size := most; size > 0; size-- {
+			for chosen := range combinations(items, size) {
+				if !yield(chosen) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// combinations yields each way to choose so many items, in their order. Those that need only the first items come first.
+func combinations(items []string, size int) iter.Seq[[]string] {
+	return func(yield func([]string) bool) {
+		if size == 0 {
+			yield(nil)
+			return
+		}
+		for last := size - 1; last < len(items); last++ {
+			for others := range combinations(items[:last], size-1) {
+				if !yield(append(others, items[last])) {
+					return
+				}
+			}
+		}
+	}
+}
