@@ -34,7 +34,11 @@ func testNoWriteInDoubtIsRepeated(t *testing.T, config *tampv1.Store) {
 		t.Fatal(err)
 	}
 	faults := map[string]func(http.ResponseWriter){
-		"lost":    func(http.ResponseWriter) { panic(http.ErrAbortHandler) },
+		"lost": func(http.ResponseWriter) { panic(http.ErrAbortHandler) },
+		"internal": func(w http.ResponseWriter) {
+			w.WriteHeader(http.StatusInternalServerError)
+			fmt.Fprint(w, "<Error><Code>InternalError</Code></Error>")
+		},
 		"gateway": func(w http.ResponseWriter) { w.WriteHeader(http.StatusGatewayTimeout) },
 	}
 	for fault, answer := range faults {
@@ -61,6 +65,11 @@ func testNoWriteInDoubtIsRepeated(t *testing.T, config *tampv1.Store) {
 			// A program that repeats the whole call must not come back to the first name either.
 			for range 2 {
 				path, err := write()
+				// A part takes another number, so its upload keeps its name.
+				if step == "part" && err == nil && path == first {
+					wantObject(t, s, path, data)
+					break
+				}
 				if err != nil || path == first || !strings.HasPrefix(path, strings.TrimSuffix(first, "0.sst")) || !strings.HasSuffix(path, "0.sst") {
 					t.Fatalf("%s, %s: wrote %q: %v", step, fault, path, err)
 				}

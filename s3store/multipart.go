@@ -17,27 +17,30 @@ import (
 	"github.com/quarrystone/tamp/internal/freshname"
 )
 
-// A partPlan says how a body is sent. One of up to bytes takes one PUT. A larger one goes in parts of that size, which
-// grow only to stay within S3's count, atOnce at a time.
+// A partPlan says how a body is sent. One of up to bytes takes one PUT. A larger one goes in equal parts of at most
+// partBytes, which grow only to stay within S3's count, atOnce at a time.
 type partPlan struct {
-	bytes  int64
-	atOnce int
+	bytes, partBytes int64
+	atOnce           int
+	// rereads is set if the body can be read from its start again.
+	rereads bool
 }
 
 var (
 	// A file of the default target size is sent in one round of requests.
-	partsInPlace = partPlan{partBytes, 9}
+	partsInPlace = partPlan{bytes: partBytes, partBytes: partBytes, atOnce: 9, rereads: true}
 	// Each of these parts is held in memory while it is sent.
-	partsInBuffers = partPlan{partBytes / 2, 2}
+	partsInBuffers = partPlan{bytes: partBytes, partBytes: partBytes / 4, atOnce: 2}
 )
 
 const (
-	partBytes = 16 << 20
-	maxParts  = 10000
+	// S3 bills by the request, and an upload in two parts takes four and a look-up.
+	partBytes = 32 << 20
 	// A server that copies bytes before it answers does so this many times faster than the slowest network.
 	serverCopyFactor = 64
 
 	noSuchUpload = "NoSuchUpload"
+	invalidPart  = "InvalidPart"
 )
 
 // Multipart is an upload in parts that was begun, and neither completed nor aborted.
@@ -52,7 +55,10 @@ type upload struct {
 	// withCRC is set if the server was asked to keep CRC32Cs, and wholeCRC if it agreed to keep one of the whole object.
 	withCRC, wholeCRC bool
 	crc               uint32
+	numbering         numbering
 	parts             []sentPart
+	// blamesGaps is set if the server may have refused the upload for the gaps between its parts' numbers.
+	blamesGaps bool
 }
 
 type sentPart struct {
@@ -74,15 +80,23 @@ func (s *Store) putParts(ctx context.Context, path string, size int64, plan part
 	if err != nil {
 		return err
 	}
+	u.numbering = s.traits.numbering()
 	err = s.sendParts(ctx, u, size, plan, next)
 	if err == nil {
 		err = s.complete(ctx, u, size)
 	}
 	if err != nil {
 		// The collector finds the upload if this fails too.
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*time.Second)
+		aborting, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*time.Second)
 		defer cancel()
-		_ = s.AbortMultipart(ctx, u.Multipart)
+		_ = s.AbortMultipart(aborting, u.Multipart)
+	}
+	if err != nil && u.blamesGaps && plan.rereads && !errors.Is(err, ErrInDoubt) {
+		return s.putParts(ctx, path, size, plan, next)
+	}
+	if failed, ok := errors.AsType[*callError](err); ok && !errors.Is(err, ErrInDoubt) && (u.blamesGaps || failed.refusal.Code == invalidPart) {
+		// Another upload can work, so this error asks for one. In S3, a late try at a part may have changed the part's ETag.
+		return &doubtError{error: err}
 	}
 	return err
 }
@@ -108,7 +122,8 @@ func (s *Store) begin(ctx context.Context, u *upload) error {
 }
 
 func (s *Store) sendParts(ctx context.Context, u *upload, size int64, plan partPlan, next partSource) error {
-	each := max(plan.bytes, size/maxParts+1)
+	count := min((size+plan.partBytes-1)/plan.partBytes, maxParts)
+	each := (size + count - 1) / count
 	u.parts = make([]sentPart, (size+each-1)/each)
 	senders, ctx := errgroup.WithContext(ctx)
 	// One of these goroutines takes the parts from the source.
@@ -136,9 +151,18 @@ func (s *Store) sendParts(ctx context.Context, u *upload, size int64, plan partP
 }
 
 func (s *Store) sendPart(ctx context.Context, u *upload, index int, body payload) error {
-	r := request{method: http.MethodPut, path: u.Path, query: url.Values{"uploadId": {u.ID}, "partNumber": {strconv.Itoa(index + 1)}}}
-	// To start a large upload again after each internal error would cost too much. The server checks the parts when it joins them.
-	return s.do(freshname.KeepingName(ctx), call{verb: "writing a part of", path: u.Path, lane: writes, bytes: int(body.Size()), stores: true}, func(ctx context.Context) error {
+	tries := numbersForEachPart
+	if u.numbering == oneTry {
+		tries = 1
+	}
+	return freshname.Retry(ctx, tries, func(ctx context.Context, try int) error {
+		return s.sendPartAs(ctx, u, index, u.numbering.number(index, try), body)
+	})
+}
+
+func (s *Store) sendPartAs(ctx context.Context, u *upload, index, number int, body payload) error {
+	r := request{method: http.MethodPut, path: u.Path, query: url.Values{"uploadId": {u.ID}, "partNumber": {strconv.Itoa(number)}}}
+	return s.do(ctx, call{verb: "writing a part of", path: u.Path, lane: writes, bytes: int(body.Size()), stores: true}, func(ctx context.Context) error {
 		mode := int32(sendMD5)
 		if u.withCRC {
 			mode = s.checksums.Load()
@@ -147,7 +171,7 @@ func (s *Store) sendPart(ctx context.Context, u *upload, index int, body payload
 			mode = sendCRC32C // The server has just shown that it knows them.
 		}
 		answered, err := s.sendBody(ctx, r, body, mode)
-		u.parts[index] = sentPart{PartNumber: index + 1, ETag: answered.Get("Etag")}
+		u.parts[index] = sentPart{PartNumber: number, ETag: answered.Get("Etag")}
 		if u.withCRC {
 			u.parts[index].ChecksumCRC32C = answered.Get(crcHeader)
 		}
@@ -176,20 +200,28 @@ func (s *Store) complete(ctx context.Context, u *upload, size int64) error {
 		if ended {
 			return nil
 		}
+		if u.numbering == withGaps {
+			u.blamesGaps = s.traits.noteCompletion(err)
+		}
 		return err
 	})
+	if doubt, is := errors.AsType[*doubtError](err); is && freshname.IsRenaming(ctx) && size <= maxCopyBytes {
+		doubt.landed = s.hasBytesOf(ctx, u)
+	}
 	if err == nil {
 		err = s.confirm(ctx, u.Path, size)
 	}
-	if err != nil || !ended || !u.wholeCRC {
-		return err
-	}
 	// Or the upload was aborted, and the object is an older one of the same size.
-	header, _, err := s.head(ctx, call{path: u.Path}, checksumMode)
-	if err != nil || header.Get(crcHeader) != encodeCRC(u.crc) {
+	if err == nil && ended && u.wholeCRC && !s.hasBytesOf(ctx, u) {
 		return fmt.Errorf("the upload of %s to %s has ended, and the object is not known to have its bytes", u.Path, s.name)
 	}
-	return nil
+	return err
+}
+
+// hasBytesOf reports whether the store has an object with an upload's path and checksum.
+func (s *Store) hasBytesOf(ctx context.Context, u *upload) bool {
+	header, _, err := s.head(ctx, call{path: u.Path}, checksumMode)
+	return err == nil && header.Get(crcHeader) == encodeCRC(u.crc)
 }
 
 // ListMultiparts returns the unfinished uploads under prefix.

@@ -368,6 +368,18 @@ func TestALackOfRoomIsToldFromOtherRefusals(t *testing.T) {
 	}
 }
 
+func TestGaragesQuotaIsALackOfRoom(t *testing.T) {
+	var tries atomic.Int32
+	s := through(t, nil, func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		tries.Add(1)
+		w.WriteHeader(http.StatusForbidden)
+		fmt.Fprint(w, "<Error><Code>AccessDenied</Code><Message>Forbidden: Bucket size quota is reached</Message></Error>")
+	})
+	if err := put(t.Context(), s, "a", nil); !errors.Is(err, ErrFull) || errors.Is(err, fs.ErrPermission) || tries.Load() != 1 {
+		t.Errorf("%d tries, then %v", tries.Load(), err)
+	}
+}
+
 func TestAnotherProgramsOddKeyDoesNotHideUnfinishedUploads(t *testing.T) {
 	s := through(t, nil, func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
 		key, encoding := "other/\x01", r.URL.Query().Get("encoding-type")

@@ -14,8 +14,8 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -56,6 +56,7 @@ func testServer(t *testing.T, config *tampv1.Store) {
 		"writes beside deletes":              testWritesBesideDeletes,
 		"every other request fails":          testEveryOtherRequestFails,
 		"no write in doubt is repeated":      testNoWriteInDoubtIsRepeated,
+		"a fault costs one part":             testAFaultCostsOnePart,
 		"a delete fails in part":             testPartialDelete,
 		"a body damaged on the way":          testDamagedBody,
 		"checksums that it vouches for":      testVouchedChecksums,
@@ -254,7 +255,7 @@ func testMultipart(t *testing.T, config *tampv1.Store) {
 	}
 
 	s := through(t, config, func(w http.ResponseWriter, r *http.Request, server http.Handler) {
-		if r.URL.Query().Get("partNumber") == "2" {
+		if number, _ := strconv.Atoi(r.URL.Query().Get("partNumber")); (number-1)/numbersForEachPart == 1 {
 			refuse(w, r, http.StatusInternalServerError, "InternalError")
 			return
 		}
@@ -332,14 +333,8 @@ func testEveryOtherRequestFails(t *testing.T, config *tampv1.Store) {
 		},
 	} {
 		var requests, unanswered atomic.Int64
-		var hit sync.Map
 		s := through(t, config, func(w http.ResponseWriter, r *http.Request, server http.Handler) {
 			fails := requests.Add(1)%2 == 1
-			// An upload in parts starts again if one of its writes gets no answer. So each of those fails once, whenever it comes.
-			if name != "throttled" && r.URL.Query().Has("uploadId") && r.Method != http.MethodDelete {
-				_, before := hit.LoadOrStore(r.Method+r.URL.Query().Get("partNumber"), true)
-				fails = !before
-			}
 			if makesObject := writeOf(r) != "" && !r.URL.Query().Has("partNumber"); fails && makesObject && name != "throttled" {
 				unanswered.Add(1)
 			}

@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -51,21 +52,31 @@ func Write(ctx context.Context, path string, write func(ctx context.Context, pat
 }
 
 // Repeat is Write for a try that may itself choose another path.
-func Repeat(ctx context.Context, path string, try func(ctx context.Context, path string) (string, error)) (string, error) {
-	ctx, next := Renaming(ctx), path
-	if spoiled.has(path) {
-		next = Other(path)
+func Repeat(ctx context.Context, path string, try func(ctx context.Context, path string) (string, error)) (written string, err error) {
+	err = Retry(ctx, math.MaxInt, func(ctx context.Context, tries int) error {
+		next := path
+		if tries > 0 || spoiled.has(path) {
+			next = Other(path)
+		}
+		if written, err = try(ctx, next); errors.Is(err, ErrInDoubt) {
+			spoiled.add(path)
+		}
+		return err
+	})
+	if err != nil {
+		return "", err
 	}
-	began := time.Now()
-	for tries, failures, hangs := 0, 0, 0; ; tries++ {
-		written, err := try(ctx, next)
-		if err == nil {
-			return written, nil
-		}
+	return written, nil
+}
+
+// Retry is Write for a caller that makes each name from the number of its try, which is from 0 to below names.
+func Retry(ctx context.Context, names int, write func(ctx context.Context, try int) error) error {
+	ctx, began := Renaming(ctx), time.Now()
+	for try, failures, hangs := 0, 0, 0; ; try++ {
+		err := write(ctx, try)
 		if !errors.Is(err, ErrInDoubt) {
-			return "", err
+			return err
 		}
-		spoiled.add(path)
 		cause, told := errors.AsType[causeError](err)
 		if told && cause.Timeout() {
 			hangs++
@@ -73,16 +84,15 @@ func Repeat(ctx context.Context, path string, try func(ctx context.Context, path
 		if !told || !cause.Throttled() || time.Since(began) > patience {
 			failures++
 		}
-		if failures == Tries || hangs == maxHangs {
-			return "", err
+		if failures == Tries || hangs == maxHangs || try+1 == names {
+			return err
 		}
-		pause := firstPause << min(tries, maxDoublings)
+		pause := firstPause << min(try, maxDoublings)
 		select {
 		case <-time.After(pause/2 + rand.N(pause/2)):
 		case <-ctx.Done():
-			return "", err
+			return err
 		}
-		next = Other(path)
 	}
 }
 
@@ -99,11 +109,6 @@ type renamingKey struct{}
 // internal errors as doubt too, since a server of several machines may answer while some of them still write.
 func Renaming(ctx context.Context) context.Context {
 	return context.WithValue(ctx, renamingKey{}, true)
-}
-
-// KeepingName undoes Renaming.
-func KeepingName(ctx context.Context) context.Context {
-	return context.WithValue(ctx, renamingKey{}, false)
 }
 
 // IsRenaming reports whether ctx comes from Renaming.

@@ -2,6 +2,7 @@ package freshname
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -29,6 +30,9 @@ func Put(ctx context.Context, store Store, path string, body io.ReadSeeker, size
 		return "", fmt.Errorf("reading the body of %s: %w", path, err)
 	}
 	hedger, hedges := store.(Hedger)
+	if copier, copies := store.(Copier); copies {
+		store = &resuming{Copier: copier}
+	}
 	if source, shared := body.(io.ReaderAt); hedges && shared && hedge.AllowsWrites(ctx) {
 		return Repeat(ctx, path, func(ctx context.Context, first string) (string, error) {
 			r := &race{store: store, first: first, body: io.NewSectionReader(source, start, size)}
@@ -42,6 +46,41 @@ func Put(ctx context.Context, store Store, path string, body io.ReadSeeker, size
 		}
 		return store.Put(ctx, path, body, size)
 	})
+}
+
+// A Copier is a Store that can copy an object without sending its bytes.
+type Copier interface {
+	Store
+	Copy(ctx context.Context, from, to string, size int64) error
+}
+
+// A landedError tells whether a write that is in doubt has left an object with the right bytes.
+type landedError interface {
+	error
+	Landed() bool
+}
+
+// resuming is a store for the tries of one upload. If only the last answer to an upload in parts is lost, the object may be
+// on too few drives to be committed. But the server can copy it, which costs far less than sending all the parts again.
+type resuming struct {
+	Copier
+	landed atomic.Pointer[string]
+}
+
+func (r *resuming) Put(ctx context.Context, path string, body io.ReadSeeker, size int64) error {
+	if from := r.landed.Load(); from != nil {
+		err := r.Copy(ctx, *from, path, size)
+		if err == nil || errors.Is(err, ErrInDoubt) {
+			return err
+		}
+		r.landed.Store(nil)
+		return fmt.Errorf("%s, and %w", err.Error(), ErrInDoubt) // The next try sends the bytes, under a name that this copy has not used.
+	}
+	err := r.Copier.Put(ctx, path, body, size)
+	if told, is := errors.AsType[landedError](err); is && told.Landed() {
+		r.landed.Store(&path)
+	}
+	return err
 }
 
 // A race is one try at an upload, and its second copy if it gets one.
