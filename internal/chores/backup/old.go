@@ -97,7 +97,9 @@ func (b *Old) add(name string, object s3store.Entry) {
 	case strings.HasPrefix(name, copyingPrefix):
 		b.Copies++
 	case restored:
-		b.RestoredAs = append(b.RestoredAs, cluster)
+		if !slices.Contains(b.RestoredAs, cluster) {
+			b.RestoredAs = append(b.RestoredAs, cluster)
+		}
 	case shard < shards && name == partName(shard, shards):
 		b.parts, b.Shards, b.Bytes = b.parts+1, shards, b.Bytes+object.Bytes
 	case !strings.HasPrefix(name, receiptPrefix):
@@ -124,7 +126,7 @@ func (v *Vault) listOld(ctx context.Context, prefix string) ([]Old, error) {
 		if len(all) == 0 || all[len(all)-1].ID != id {
 			all = append(all, Old{ID: id})
 		}
-		all[len(all)-1].add(name, object)
+		all[len(all)-1].add(OldMarkOf(name), object)
 	})
 	if err != nil {
 		return nil, err
@@ -168,8 +170,7 @@ func (v *Vault) isSoundPart(ctx context.Context, path string) (bool, error) {
 }
 
 func (v *Vault) markOld(ctx context.Context, id ID, name string) error {
-	text := id.String() + "\n"
-	return v.store.Put(ctx, v.oldPath(id, name), strings.NewReader(text), int64(len(text)))
+	return PutOldMark(ctx, v.env, v.store, v.oldPath(id, name), id.String()+"\n")
 }
 
 // removeOld deletes a backup's objects. guard must pass before each request that does.

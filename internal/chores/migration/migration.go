@@ -16,7 +16,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"strings"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/chores"
@@ -191,7 +190,7 @@ func (m *migrator) migrate(ctx context.Context, v view) error {
 		}
 		return errors.Join(err, m.logStep(ctx, v, step))
 	}
-	if err := v.store.Put(ctx, stampFolder(v.root, v.chainID, m.id)+lastStamp.String(), strings.NewReader(""), 0); err != nil {
+	if err := backup.PutOldMark(ctx, m.env, v.store, stampFolder(v.root, v.chainID, m.id)+lastStamp.String(), ""); err != nil {
 		return err
 	}
 	// Of this shard and a copy that each stamp and then list, at least one sees the other.

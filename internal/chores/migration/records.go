@@ -121,7 +121,7 @@ func (t *traces) addNote(name string) {
 	switch id, err := backup.ParseID(text); {
 	case watched && err == nil:
 		t.watched = append(t.watched, id)
-	case name == "0/"+lastStamp.String():
+	case backup.OldMarkOf(name) == "0/"+lastStamp.String():
 		t.upgraded = true
 	case parse(name, "0/"+stampFormat, &s.counter, &s.random):
 		t.pulse = max(t.pulse, s.counter)

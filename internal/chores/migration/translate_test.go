@@ -204,3 +204,10 @@ func FuzzRecords(f *testing.F) {
 		}
 	})
 }
+
+func TestTheLastStampStandsWithoutItsPlainName(t *testing.T) {
+	r, _ := readFrom(t, "stamps/"+a+"/0/"+lastStamp.String()+".0123456789abcdef")
+	if found := r.of(0xa); !found.upgraded || len(found.stamps) > 0 {
+		t.Errorf("the store shows %+v", found)
+	}
+}
