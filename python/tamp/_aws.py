@@ -57,6 +57,20 @@ def retries(tries: int = 5) -> "pa.fs.S3RetryStrategy":
     return pa.fs.AwsStandardS3RetryStrategy(max_attempts=tries)
 
 
+def without_subtrees(filesystem: pa.fs.FileSystem) -> tuple[pa.fs.FileSystem, str]:
+    """Returns the filesystem that does the work, and what comes before each path there."""
+    prefix = ""
+    while isinstance(filesystem, pa.fs.SubTreeFileSystem):
+        filesystem, prefix = filesystem.base_fs, filesystem.base_path + prefix
+    return filesystem, prefix
+
+
+def s3fs_in(filesystem: pa.fs.FileSystem) -> Any:
+    """Returns the s3fs that a filesystem wraps, or None."""
+    wrapped = getattr(filesystem.handler, "fs", None) if isinstance(filesystem, pa.fs.PyFileSystem) else None
+    return wrapped if hasattr(wrapped, "call_s3") else None
+
+
 def aws_client(service: str, config: dict[str, Any], variables: dict[str, str], **arguments: Any) -> Any:
     """botocore is slow to load, so it does only what pyarrow cannot. The variables choose the profile."""
     import botocore.config

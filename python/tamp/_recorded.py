@@ -18,11 +18,11 @@ import google_crc32c
 import pyarrow as pa
 import pyarrow.fs
 
-from ._aws import aws_client
+from ._aws import aws_client, s3fs_in, without_subtrees
 from ._crc64 import Crc64
 from ._errors import Error
 from ._pool import Pool
-from ._retrying import retried
+from ._retrying import retried, status_of
 from ._xxh64 import Xxh64
 
 # S3 allows no more in an object.
@@ -139,7 +139,7 @@ class Records:
         except exceptions.SSLError as error:
             raise _ShutOutError from error
         except (exceptions.ClientError, exceptions.ConnectionError, exceptions.HTTPClientError) as error:
-            if _status(error) in (400, 401, 403):
+            if status_of(error) in (400, 401, 403):
                 raise _ShutOutError from error
             raise OSError(f"the store did not tell the checksum of {path}: {error}") from error
         except (exceptions.BotoCoreError, ValueError) as error:
@@ -157,13 +157,10 @@ class Records:
 
 def records_of(filesystem: pa.fs.FileSystem, store: dict[str, Any] | None, variables: dict[str, str]) -> Records | None:
     """Asks as the filesystem itself would. For one of an unknown kind it asks the store, with the environment's keys."""
-    prefix = ""
-    while isinstance(filesystem, pa.fs.SubTreeFileSystem):
-        filesystem, prefix = filesystem.base_fs, filesystem.base_path + prefix
+    filesystem, prefix = without_subtrees(filesystem)
     if isinstance(filesystem, pa.fs.S3FileSystem):
         return Records(filesystem.__reduce__()[1][0], variables, prefix)
-    wrapped = getattr(filesystem.handler, "fs", None) if isinstance(filesystem, pa.fs.PyFileSystem) else None
-    if hasattr(wrapped, "call_s3"):
+    if (wrapped := s3fs_in(filesystem)) is not None:
         return Records({}, variables, prefix, wrapped)
     return Records(store, variables) if store else None
 
@@ -179,10 +176,6 @@ def _head_through(s3fs: Any, **arguments: Any) -> dict[str, Any]:
         raise
 
 
-def _status(error: Exception) -> int:
-    return int((getattr(error, "response", None) or {}).get("ResponseMetadata", {}).get("HTTPStatusCode", 0))
-
-
 def _headers(head: Callable[..., dict[str, Any]]) -> dict[str, str]:
     """A store that keeps no checksums may say that it lacks the feature. A 400 may be a passing error, such as a timeout."""
     from botocore.exceptions import ClientError
@@ -190,7 +183,7 @@ def _headers(head: Callable[..., dict[str, Any]]) -> dict[str, str]:
     try:
         answer = head(ChecksumMode="ENABLED")
     except ClientError as error:
-        if _status(error) != 501:
+        if status_of(error) != 501:
             raise
         answer = head()
     return dict(answer["ResponseMetadata"]["HTTPHeaders"])
@@ -238,7 +231,7 @@ def _ends_of_parts(head: Callable[..., dict[str, Any]], count: int) -> list[int]
             sizes = pool.map(lambda part: head(PartNumber=part + 1)["ContentLength"], range(count))
             return list(itertools.accumulate(sizes))
     except ClientError as error:
-        if _status(error) in (405, 416, 501):
+        if status_of(error) in (405, 416, 501):
             return []
         raise
 

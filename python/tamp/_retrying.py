@@ -27,6 +27,14 @@ _PASSING = {
     "ExistingObjectIsDirectory",
     "XAmzContentChecksumMismatch",
 }
+_OF_TRAILERS = {
+    "SignatureDoesNotMatch",
+    "XAmzContentSHA256Mismatch",
+    "InvalidArgument",
+    "InvalidRequest",
+    "NotImplemented",
+    "MissingContentLength",
+}
 # pyarrow tells only in words. It has its own names for the codes that it knows, and gives the status of the others.
 _PYARROWS = re.compile(
     r"AWS Error (\w+)(?: \(HTTP status (-?\d+)\))? during (\w+) operation"
@@ -75,9 +83,24 @@ def retried(request: Callable[[], _Result], *, changes: bool = False) -> _Result
         time.sleep(next(pauses) * random.SystemRandom().uniform(0.5, 1))
 
 
+def is_botocores(error: Exception) -> bool:
+    return type(error).__module__.startswith("botocore.")
+
+
+def status_of(error: Exception) -> int:
+    """Returns 0 unless the error is botocore's, and of an answer."""
+    return int((getattr(error, "response", None) or {}).get("ResponseMetadata", {}).get("HTTPStatusCode", 0))
+
+
+def may_refuse_trailers(error: Exception) -> bool:
+    """Whether an error is one that stores give to a body that ends in a checksum trailer."""
+    refusal = _refusal_in(error)
+    return refusal is not None and (refusal.status in (411, 501) or refusal.code in _OF_TRAILERS)
+
+
 def _refusal_in(error: Exception) -> _Refusal | None:
     """Returns None for an error that is not of a request by pyarrow or botocore."""
-    if type(error).__module__.startswith("botocore."):
+    if is_botocores(error):
         from botocore import exceptions
 
         if isinstance(error, exceptions.ClientError):

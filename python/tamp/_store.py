@@ -1,23 +1,27 @@
-import base64
-import hashlib
+import itertools
 import re
 import secrets
-from collections.abc import Iterator
-from typing import Any
+from collections.abc import Callable, Iterator
 from urllib.parse import urlsplit
 
 import google_crc32c
 import pyarrow as pa
 import pyarrow.fs
 
-from ._aws import aws_client, aws_keys, aws_variables, metadata_only_if_configured, retries
+from ._aws import aws_variables, metadata_only_if_configured, retries
 from ._errors import Error
 from ._forks import note_use
 from ._nodes import Message
 from ._opening import Opener
-from ._retrying import REQUEST_SECONDS, retried
+from ._retrying import REQUEST_SECONDS, is_botocores, may_refuse_trailers, retried, status_of
+from ._uploads import MAX_REQUEST_BYTES, ThroughBotocore, ThroughFilesystem, through_given
 
 _CHECKSUM_PIECE_BYTES = 1 << 20
+# From the first size pyarrow takes at least three requests. Up to the second, one does, as in Go.
+_PYARROW_PART_BYTES, _WHOLE_BYTES = 10 << 20, 32 << 20
+_TRAILERS_ADVICE = "If the store does not know checksum trailers, set AWS_REQUEST_CHECKSUM_CALCULATION=when_required"
+
+_Way = Callable[[str, pa.Buffer], None]
 
 
 def _region_of(host: str) -> str:
@@ -35,13 +39,8 @@ def _keys_like(key: str) -> Iterator[str]:
         yield f"{key[:start]}r{secrets.token_hex(4)}-{key[start:]}"
 
 
-def _trying_once(filesystem: pa.fs.FileSystem) -> pa.fs.FileSystem:
-    """Returns a twin of a program's filesystem that repeats no write under the same key, if it is pyarrow's own."""
-    if isinstance(filesystem, pa.fs.SubTreeFileSystem):
-        return pa.fs.SubTreeFileSystem(filesystem.base_path, _trying_once(filesystem.base_fs))
-    if isinstance(filesystem, pa.fs.S3FileSystem):
-        return pa.fs.S3FileSystem(**filesystem.__reduce__()[1][0], retry_strategy=retries(1))
-    return filesystem
+class _NotKeptError(Exception):
+    """The store answered an upload, and does not have the object at its size."""
 
 
 class Store:
@@ -57,15 +56,15 @@ class Store:
         self.bucket: str = settings["bucket"]
         self._settings = settings
         self._region = settings["region"] or _region_of(urlsplit(settings["endpoint"]).hostname or "")
-        self._encryption = "" if settings.get("encryption") == "none" else settings.get("encryption", "")
         self._is_given = filesystem is not None
         # A program may read through the first, and then nothing else repeats its requests.
         self.filesystem = self._connect(retries()) if filesystem is None else filesystem
         self._own = self._connect(retries(1)) if filesystem is None else filesystem
-        self._writing = self._own if filesystem is None else _trying_once(filesystem)
         place = {"endpoint_override": settings["endpoint"], "region": self._region}
         self.opener = Opener(self._own, self._is_given, place, given_with if self._is_given else None)
-        self._encrypting: tuple[dict[str, str], Any] | None = None
+        self._whole = ThroughBotocore(settings, self._region, self.opener.variables)
+        self._refuses_trailers = self._lacks_botocore_keys = False
+        self._usual: _Way = (through_given if self._is_given else ThroughFilesystem)(self._own, self.bucket)
 
     def _connect(self, strategy: "pa.fs.S3RetryStrategy") -> pa.fs.FileSystem:
         endpoint = urlsplit(self._settings["endpoint"])
@@ -84,83 +83,80 @@ class Store:
         """Stores an object, checks that it is there at its size, and returns its key.
 
         Each try after the first has another key, since a write that got no answer may still destroy a later one.
-        Some stores and proxies answer 200 and yet keep nothing, or keep the upload's framing as part of the object.
         """
+        if self._whole.encryption and self._is_given and isinstance(self.filesystem, pa.fs.S3FileSystem):
+            raise Error(
+                f"nothing was added: the cluster asks for {self._settings['encryption']} encryption on each upload, "
+                "which pyarrow's S3FileSystem cannot request. "
+                "Give Client no filesystem, or one that can, such as s3fs's"
+            )
         try:
-            key = self._upload(_keys_like(key), data)
-            path = f"{self.bucket}/{key}"
-            stored = retried(lambda: self._own.get_file_info(path)).size
-        except OSError as error:
+            return self._upload(_keys_like(key), data)
+        except _NotKeptError as error:
+            raise Error(f"nothing was added: {error}\n{_TRAILERS_ADVICE}") from None
+        except Exception as error:
+            if not isinstance(error, OSError) and not is_botocores(error):
+                raise
             raise Error(
                 f"nothing was added, because an upload failed: {error}\n"
                 "Check the store, and its keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY or ~/.aws/credentials"
+                + (f"\n{_TRAILERS_ADVICE}" if self._is_given and may_refuse_trailers(error) else "")
             ) from error
-        if stored != len(data):
-            found = "is not there" if stored is None else f"has {stored} bytes"
-            raise Error(
-                f"nothing was added: the store took {len(data)} bytes as {path}, but the object {found}\n"
-                "If the store does not know checksum trailers, set AWS_REQUEST_CHECKSUM_CALCULATION=when_required"
-            )
-        return key
 
     def _upload(self, keys: Iterator[str], data: pa.Buffer) -> str:
-        if self._encryption and not self._is_given:
-            return self._upload_encrypted(keys, data)
-        if self._encryption and isinstance(self.filesystem, pa.fs.S3FileSystem):
-            raise Error(
-                f"nothing was added: the cluster asks for {self._encryption} encryption on each upload, which "
-                "pyarrow's S3FileSystem cannot request. Give Client no filesystem, or one that can, such as s3fs's"
-            )
-        return retried(lambda: self._upload_plain(next(keys), data), changes=True)
-
-    def _upload_plain(self, key: str, data: pa.Buffer) -> str:
-        with self._writing.open_output_stream(f"{self.bucket}/{key}", compression=None) as stream:
-            stream.write(data)
+        if self._is_given:
+            return self._send(itertools.repeat(self._usual), keys, data)
+        if self._whole.encryption or self._refuses_trailers:
+            return self._send_whole(keys, data)
+        if _PYARROW_PART_BYTES <= len(data) <= _WHOLE_BYTES and not self._lacks_botocore_keys:
+            try:
+                return self._send_whole(keys, data)
+            except Exception as error:
+                if not _lacks_keys(error):
+                    raise
+                self._lacks_botocore_keys = True  # The two libraries look for keys in slightly different places.
+        # One lost answer ends an upload in parts. The next try takes one request, and so has one answer to lose.
+        in_parts = _WHOLE_BYTES < len(data) <= MAX_REQUEST_BYTES and not self._lacks_botocore_keys
+        ways = itertools.chain([self._usual], itertools.repeat(self._whole if in_parts else self._usual))
+        try:
+            return self._send(ways, keys, data)
+        except Exception as error:
+            if in_parts and _lacks_keys(error):
+                self._lacks_botocore_keys = True
+                return self._upload(keys, data)
+            if not isinstance(error, _NotKeptError) and not may_refuse_trailers(error):
+                raise
+        key = self._send_whole(keys, data)
+        self._refuses_trailers = True
         return key
 
-    def _upload_encrypted(self, keys: Iterator[str], data: pa.Buffer) -> str:
-        """pyarrow's client cannot send the encryption headers."""
-        from botocore.exceptions import BotoCoreError, ClientError
+    def _send_whole(self, keys: Iterator[str], data: pa.Buffer) -> str:
+        try:
+            return self._send(itertools.repeat(self._whole), keys, data)
+        except Exception as error:
+            if status_of(error) not in (400, 401, 403):
+                raise
+        self._whole.forget_keys()  # They may have expired.
+        return self._send(itertools.repeat(self._whole), keys, data)
 
-        encryption = {"ServerSideEncryption": self._encryption}
-        kms_key = self._settings.get("encryption_key", "")
-        if self._encryption != "AES256" and kms_key not in ("", "none"):
-            encryption["SSEKMSKeyId"] = kms_key
-        # Every server checks an MD5.
-        md5 = base64.b64encode(hashlib.md5(data, usedforsecurity=False).digest()).decode()
+    def _send(self, ways: Iterator[_Way], keys: Iterator[str], data: pa.Buffer) -> str:
+        """Some stores and proxies answer 200 and yet keep nothing, or keep the upload's framing as part of the object."""
 
-        def put() -> str:
-            key = next(keys)
-            self._botocore.put_object(
-                Bucket=self.bucket, Key=key, Body=pa.BufferReader(data), ContentMD5=md5, **encryption
-            )
+        def try_once() -> str:
+            next(ways)(key := next(keys), data)
             return key
 
-        try:
-            try:
-                return retried(put, changes=True)
-            except ClientError as error:
-                if error.response["ResponseMetadata"]["HTTPStatusCode"] not in (400, 401, 403):
-                    raise
-                # The keys may have expired, and only a new client reads their file again.
-                self._encrypting = None
-                return retried(put, changes=True)
-        except (BotoCoreError, ClientError) as error:
-            raise OSError(error) from error
+        key = retried(try_once, changes=True)
+        path = f"{self.bucket}/{key}"
+        stored = retried(lambda: self._own.get_file_info(path)).size
+        if stored != len(data):
+            found = "is not there" if stored is None else f"has {stored} bytes"
+            raise _NotKeptError(f"the store took {len(data)} bytes as {path}, but the object {found}")
+        return key
 
-    @property
-    def _botocore(self) -> Any:
-        """botocore reads the environment's keys only when a client is made."""
-        keys, made = aws_keys(), self._encrypting
-        if not made or made[0] != keys:
-            made = self._encrypting = keys, self._connect_botocore()
-        return made[1]
 
-    def _connect_botocore(self) -> Any:
-        config = {"request_checksum_calculation": "when_required", "s3": {"addressing_style": "path"}}
-        return aws_client(
-            "s3", config, self.opener.variables, region_name=self._region, endpoint_url=self._settings["endpoint"]
-        )
+def _lacks_keys(error: Exception) -> bool:
+    return is_botocores(error) and ("Credential" in type(error).__name__ or status_of(error) in (401, 403))
 
 
 class Stores:
