@@ -76,6 +76,7 @@ func (c Cluster) Import(ctx context.Context, o ImportOptions) (ImportReport, err
 		if err := eachTable(ctx, tables, func(ctx context.Context, t *importing) error { return t.sendChecked(ctx, conn, done) }); err != nil {
 			return ImportReport{}, marked{ErrUnfinished, err}
 		}
+		tables[0].copies.removeReceipts(ctx, conn)
 	}
 	for _, t := range tables {
 		report.Tables = append(report.Tables, ImportedTable{

@@ -76,9 +76,9 @@ func (t *importing) batches(left []manifest.Run, dryRun bool) (all []importBatch
 	return all
 }
 
-func (b *importBatch) send(ctx context.Context, conn *connection) error {
+func (b *importBatch) send(ctx context.Context, conn *connection, written *copies) error {
 	for _, run := range b.runs {
-		b.request.Runs = append(b.request.Runs, run.Decode())
+		b.request.Runs = append(b.request.Runs, written.locate(run.Decode()))
 	}
 	b.request.Borrowed = new(rules.Borrows(b.request)) // Without it the request could pass for an early release's.
 	ctx, cancel := conn.Bound(ctx)
@@ -126,7 +126,7 @@ func (t *importing) inBatches(ctx context.Context, conn *connection, runs []mani
 		failures := make([]error, len(batches))
 		var sending sync.WaitGroup
 		for i := range batches {
-			sending.Go(func() { failures[i] = batches[i].send(ctx, conn) })
+			sending.Go(func() { failures[i] = batches[i].send(ctx, conn, t.copies) })
 		}
 		sending.Wait()
 		for i, b := range batches {

@@ -5,13 +5,16 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/format/parquet"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/freshname"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
@@ -21,8 +24,14 @@ import (
 // A file in Hive's layout, such as day=2026-01-05/part-0.parquet, lacks the column that its path gives. Every reader and
 // every merge takes a listed file as it is. So the table does not list that file, but a copy which has the column.
 //
-// A copy is checked before it is written, so a dry run or a refusal writes nothing. The same original gives the same copy
-// under the same path, so a repeated import knows it as it knows any other file.
+// A copy is checked before it is written, so a dry run or a refusal writes nothing. The same original gives the same copy,
+// which the manifest has under the same path, so a repeated import knows it as it knows any other file.
+//
+// That path is never written, since the write of an interrupted import could arrive late and destroy the object. Each try
+// has a folder of its own, which the cluster leaves out when it compares paths. An empty object beside a copy says that
+// its write was answered, so that a repeated import can take it.
+
+const receiptSuffix = ".answered"
 
 // Each upload holds a few parts in memory.
 const parallelCompletions = 8
@@ -34,6 +43,8 @@ type copies struct {
 	columns *parquet.PathColumns
 	// originals is by their own paths.
 	originals map[string]original
+	// written has the path of each copy that is in the store, by its path in the manifest.
+	written sync.Map
 }
 
 type original struct {
@@ -152,15 +163,25 @@ func (c *copies) write(ctx context.Context, conn *connection, t *importing, prog
 		return err
 	}
 	defer store.Close()
+	earlier, err := c.answered(ctx, store)
+	if err != nil {
+		return err
+	}
+	try := rand.Uint64()
 	from, done := newInspector(store, t.spec), progress.counter(StepCopy, len(files))
 	group, writing := errgroup.WithContext(ctx)
 	group.SetLimit(parallelCompletions)
 	for _, file := range files {
 		group.Go(func() error {
 			o := c.originals[strings.TrimPrefix(file.Path, c.folder)]
-			if err := c.writeOne(writing, store, from, o, file); err != nil {
+			path, err := earlier[file.Path], error(nil)
+			if path == "" || store.Verify(writing, path, int64(file.Bytes), file.GetChecksum()) != nil {
+				path, err = c.writeOne(writing, store, from, o, file, try)
+			}
+			if err != nil {
 				return fmt.Errorf("copying %q with the columns of its path: %w", o.Path, err)
 			}
+			c.written.Store(file.Path, path)
 			done(1)
 			return nil
 		})
@@ -180,21 +201,63 @@ func (c *copies) among(t *importing) (files []*tampv1.File) {
 	return files
 }
 
-// writeOne keeps a sound copy that an interrupted import has left. It reads back what it writes, which also shows an original that has changed since it was checked.
-func (c *copies) writeOne(ctx context.Context, store *s3store.Store, from *inspector, o original, want *tampv1.File) error {
-	verify := func() error { return store.Verify(ctx, want.Path, int64(want.Bytes), want.GetChecksum()) }
-	if verify() == nil {
-		return nil
-	}
+// answered returns the copies that earlier imports have written in full, by their paths in the manifest.
+func (c *copies) answered(ctx context.Context, store *s3store.Store) (map[string]string, error) {
+	paths := map[string]string{}
+	return paths, store.Walk(ctx, c.folder, func(object s3store.Entry) {
+		if path, isReceipt := strings.CutSuffix(object.Path, receiptSuffix); isReceipt {
+			paths[rules.WithoutTry(c.folder, path)] = path
+		}
+	})
+}
+
+// writeOne reads back what it writes, which also shows an original that has changed since it was checked.
+func (c *copies) writeOne(ctx context.Context, store *s3store.Store, from *inspector, o original, want *tampv1.File, try uint64) (path string, err error) {
 	file, err := c.open(ctx, from, o)
 	if err != nil {
-		return err
+		return "", err
 	}
-	if err := file.read(ctx, store, func(body io.Reader) error { return store.PutStream(ctx, want.Path, body, file.data.Size()) }); err != nil {
-		return err
+	err = freshname.Retry(ctx, freshname.Tries, func(ctx context.Context, tries int) error {
+		path = rules.WithTry(c.folder, want.Path, try+uint64(tries))
+		return file.read(ctx, store, func(body io.Reader) error { return store.PutStream(ctx, path, body, file.data.Size()) })
+	})
+	if err == nil {
+		err = store.Verify(ctx, path, int64(want.Bytes), want.GetChecksum())
 	}
-	return verify()
+	if err == nil {
+		_ = store.Put(ctx, path+receiptSuffix, strings.NewReader(""), 0) // Without it, a repeat only writes another copy.
+	}
+	return path, err
 }
+
+// locate gives a run's copies the paths under which they were written. The receiver may be nil.
+func (c *copies) locate(run *tampv1.Run) *tampv1.Run {
+	for i := 0; c != nil && i < len(run.Files); i++ {
+		if path, isCopy := c.written.Load(run.Files[i].Path); isCopy {
+			run.Files[i].Path = path.(string)
+		}
+	}
+	return run
+}
+
+// removeReceipts follows a whole import. Any that it leaves are harmless. The receiver may be nil.
+func (c *copies) removeReceipts(ctx context.Context, conn *connection) {
+	var receipts []string
+	if c != nil {
+		for _, path := range c.written.Range {
+			receipts = append(receipts, path.(string)+receiptSuffix)
+		}
+	}
+	if len(receipts) == 0 {
+		return
+	}
+	if store, err := conn.openStore(); err == nil {
+		defer store.Close()
+		store.Delete(ctx, receipts)
+	}
+}
+
+var errCopiesNeedLevel5 = markf(ErrPathColumns, `the folder's paths have columns that its files lack, and an import can add those only after "tamp upgrade finish"`)
 
 func lacksColumns(names []string) error {
 	return markf(ErrPathColumns, "its path has the columns %q, which the file lacks, and only the import of a folder can add those", names)

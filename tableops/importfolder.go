@@ -15,6 +15,7 @@ import (
 
 	"github.com/quarrystone/tamp/format/parquet"
 	"github.com/quarrystone/tamp/internal/manifest"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 )
@@ -144,6 +145,9 @@ func (r *folderReader) runOfObject(ctx context.Context, object s3store.Entry) (*
 func (r *folderReader) runOfCopy(ctx context.Context, o original) (*tampv1.Run, error) {
 	if r.refusesCopies {
 		return nil, lacksColumns(o.lack.Names())
+	}
+	if r.conn.Node.GetStoredLevel() < wire.Level5 {
+		return nil, errCopiesNeedLevel5
 	}
 	file, err := r.copies.open(ctx, r.inspector, o)
 	if err != nil {

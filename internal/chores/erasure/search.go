@@ -132,7 +132,7 @@ func (s *search) imports(ctx context.Context) (string, error) {
 			case s.inventory.IsOriginalOfReleased(path):
 				return fmt.Sprintf("%q, of which the table imported a copy: delete the originals of that import", path)
 			case s.inventory.IsOtherCopyOfReleased(path):
-				return fmt.Sprintf("%q, another import's copy of a file that the table imported: delete it only if that import was undone", path)
+				return fmt.Sprintf("%q, another import's copy of a file that the table imported: delete it unless another table has imported it", path)
 			}
 			return ""
 		})

@@ -66,7 +66,7 @@ func (c *Catalog) noteImportedFolder(t *Table, runs []*tampv1.Run) {
 	copies, isFirst := rules.ImportCopies(c.Settings().GetRoot(), t.state.TableID), t.state.ImportedRuns == 0
 	for _, run := range runs {
 		for _, f := range run.GetFiles() {
-			path := strings.TrimPrefix(f.GetPath(), copies)
+			path := strings.TrimPrefix(rules.WithoutTry(copies, f.GetPath()), copies)
 			if isFirst {
 				t.state.ImportedUnder, isFirst = path, false
 			}
@@ -110,12 +110,19 @@ func (c *Catalog) Inventory(id TableID) *Inventory {
 func (in *Inventory) knows(path string) bool {
 	if in.known == nil {
 		in.known = &fileset.Set{}
-		for path := range in.image.Known {
+		copies := rules.ImportCopies(in.image.Root(), in.image.ID())
+		add := func(path string) {
 			in.known.Add(path, 0)
+			if shared := rules.WithoutTry(copies, path); shared != path {
+				in.known.Add(shared, 0)
+			}
+		}
+		for path := range in.image.Known {
+			add(path)
 		}
 		for _, body := range in.image.UnneededLog().Packed {
 			for _, path := range garbage.Parse(body).Files {
-				in.known.Add(path, 0)
+				add(path)
 			}
 		}
 	}
@@ -142,11 +149,12 @@ func (in *Inventory) IsOriginalOfReleased(path string) bool {
 	return in.WasReleased(rules.ImportCopies(in.image.Root(), in.image.ID()) + path)
 }
 
-// IsOtherCopyOfReleased reports whether another table's import made an object, as its copy of a file whose rows this table has released.
-// An import that is undone and repeated leaves such a copy, since the second table has a new id.
+// IsOtherCopyOfReleased reports whether another import made an object, as its copy of a file whose rows this table has released.
+// An import that is undone and repeated leaves such a copy, since the second table has a new id. So does a try that got no answer.
 func (in *Inventory) IsOtherCopyOfReleased(path string) bool {
 	below, isCopy := strings.CutPrefix(path, rules.AllImportCopies(in.image.Root()))
-	_, original, _ := strings.Cut(below, "/")
-	return isCopy && !strings.HasPrefix(path, rules.ImportCopies(in.image.Root(), in.image.ID())) &&
-		(in.WasReleased(original) || in.IsOriginalOfReleased(original))
+	id, _, _ := strings.Cut(below, "/")
+	copies := rules.AllImportCopies(in.image.Root()) + id + "/"
+	original := strings.TrimPrefix(rules.WithoutTry(copies, path), copies)
+	return isCopy && !in.knows(path) && (in.WasReleased(original) || in.IsOriginalOfReleased(original))
 }

@@ -65,15 +65,19 @@ func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
 		if err := rules.CheckOutsideRoot(c.Settings().GetRoot(), run); err != nil {
 			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, "%v", err)
 		}
-		for _, f := range run.GetFiles() {
+		shared := c.withoutTries(t.state.TableID, run)
+		for j, f := range run.GetFiles() {
 			e, ok := c.ledger.get(f.GetPath())
+			if !ok && shared != run {
+				e, ok = c.ledger.get(shared.GetFiles()[j].GetPath())
+			}
 			if !ok || outcome.Present[i] || req.GetDryRun() && c.onlyReserves(e) {
 				continue
 			}
 			if e.table != t.state.TableID {
 				return c.importedElsewhere(f.GetPath(), e.table)
 			}
-			outcome.Present[i] = e == c.entryOf(t, run)
+			outcome.Present[i] = e == c.entryOf(t, shared)
 			if !outcome.Present[i] {
 				return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_EXISTS,
 					"%q was already imported into this table, with other details or in another run, and a path is imported only once", f.GetPath())
@@ -221,11 +225,7 @@ func (c *Catalog) importRuns(req *tampv1.ImportRequest) *wire.Outcome {
 	for i, run := range req.GetRuns() {
 		if !outcome.GetPresent()[i] {
 			fresh = append(fresh, run)
-			e := c.entryOf(t, run)
-			for _, f := range run.GetFiles() {
-				c.ledger.set(f.GetPath(), e)
-				undoing.of(c).noteImport(f.GetPath())
-			}
+			c.enterInLedger(t, run)
 		}
 	}
 	if len(fresh) > 0 && !t.state.MergingPaused {

@@ -127,7 +127,7 @@ func (c *Catalog) needsOfEnd(t *Table, cell Cell) {
 func endOf(cell Cell) Span { return Place{Cell: cell, Position: math.MaxUint64}.Span() }
 
 func (c *Catalog) needsOfImport(req *tampv1.ImportRequest) {
-	paths := Reservation(req)
+	paths := c.pathsOfImport(req)
 	paths.Table = uint64(c.idToUndo(req))
 	c.needsOfReservation(paths)
 	if t := c.Table(req.GetTable()); t != nil {

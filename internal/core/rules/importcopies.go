@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"fmt"
 	"strconv"
 	"strings"
 
@@ -8,9 +9,28 @@ import (
 )
 
 // ImportCopies returns the folder for a table's copies of imported files. An import makes such a copy when a file's path has
-// columns that the file lacks. The copy's path is this folder and then the original's whole path. It is outside the root, as every imported path is.
+// columns that the file lacks. The copy's path is this folder, a folder for the try, and the original's whole path.
+// It is outside the root, as every imported path is.
 func ImportCopies(root string, table wire.TableID) string {
 	return AllImportCopies(root) + strconv.FormatUint(uint64(table), 10) + "/"
+}
+
+const tryPrefix, tryDigits = "try-", 16
+
+// WithTry returns the path under which one try writes a copy. shared is a table's ImportCopies and then the original's path.
+func WithTry(copies, shared string, try uint64) string {
+	return fmt.Sprintf("%s%s%0*x/%s", copies, tryPrefix, tryDigits, try, strings.TrimPrefix(shared, copies))
+}
+
+// WithoutTry undoes WithTry. It leaves any other path as it is.
+func WithoutTry(copies, path string) string {
+	below, isCopy := strings.CutPrefix(path, copies)
+	folder, original, _ := strings.Cut(below, "/")
+	try, isTry := strings.CutPrefix(folder, tryPrefix)
+	if !isCopy || !isTry || len(try) != tryDigits || strings.Trim(try, "0123456789abcdef") != "" || original == "" {
+		return path
+	}
+	return copies + original
 }
 
 // AllImportCopies returns the folder that has every table's ImportCopies.
