@@ -193,7 +193,7 @@ func (s *Store) complete(ctx context.Context, u *upload, size int64) error {
 		r.header.Set(checksumTypeHeader, fullObject)
 	}
 	ended := false
-	err = s.do(ctx, call{verb: "finishing", path: u.Path, lane: writes, bytes: int(size / serverCopyFactor), stores: true}, func(ctx context.Context) error {
+	err = s.do(ctx, call{verb: "finishing", path: u.Path, lane: writes, bytes: int(size / serverCopyFactor), stores: true, makes: u.Path}, func(ctx context.Context) error {
 		err := s.send(ctx, r, func(answer *http.Response) error { return readDocument(answer, &struct{}{}) })
 		// An earlier try may have worked, although the server answered it with an internal error.
 		ended = refusalIn(err).Code == noSuchUpload

@@ -84,7 +84,7 @@ func (s *Store) put(ctx context.Context, path string, size int64, plan partPlan,
 		_, err := s.sendBody(ctx, request{method: http.MethodPut, path: path, header: s.encryption}, body, s.checksums.Load())
 		return err
 	}
-	return s.do(ctx, call{verb: "writing", path: path, lane: writes, bytes: int(size), stores: true}, func(ctx context.Context) error {
+	return s.do(ctx, call{verb: "writing", path: path, lane: writes, bytes: int(size), stores: true, makes: path}, func(ctx context.Context) error {
 		if limited {
 			return s.awaitWrite(ctx, write)
 		}
@@ -108,7 +108,7 @@ func (s *Store) Copy(ctx context.Context, from, to string, size int64) error {
 	if byServer {
 		header := http.Header{copySourceHeader: {s3utils.EncodePath("/" + s.bucket + "/" + from)}}
 		maps.Copy(header, s.encryption)
-		err := s.do(ctx, call{verb: "copying", path: from, lane: writes, bytes: int(size / serverCopyFactor), stores: true}, func(ctx context.Context) error {
+		err := s.do(ctx, call{verb: "copying", path: from, lane: writes, bytes: int(size / serverCopyFactor), stores: true, makes: to}, func(ctx context.Context) error {
 			err := s.send(ctx, request{method: http.MethodPut, path: to, header: header}, func(answer *http.Response) error {
 				return readDocument(answer, &struct{}{})
 			})

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"sync"
 	"sync/atomic"
 
 	"github.com/quarrystone/tamp/internal/freshname"
@@ -31,6 +32,8 @@ type Task struct {
 	stages *stages
 	// outage is kept because a format's library may hide a failed read, or report it as a damaged file.
 	outage atomic.Pointer[StoreDownError]
+	// uploaded has the paths that the task has stored itself.
+	uploaded sync.Map
 }
 
 // NewTask makes a task outside [Run]: to test a merger, or to write an ingest's files with the same code.
@@ -47,6 +50,7 @@ func (t *Task) Progress() {
 }
 
 // Path returns an object key under the lease's prefix, for a merger that uploads by itself. The name may have letters, digits, '.', '_' and '-'.
+// A worker may commit a copy of such an object, under another key, since it cannot tell whether the upload was repeated.
 func (t *Task) Path(name string) string { return t.prefix + name }
 
 // Open streams a whole input. If its bytes differ from its checksum, the last read fails with a [*BadInputError].
@@ -117,6 +121,7 @@ func (t *Task) put(ctx context.Context, name string, body io.ReadSeeker, size in
 	if err != nil {
 		return nil, t.storeDown(ctx, err)
 	}
+	t.uploaded.Store(path, nil)
 	if summed.hash != nil {
 		summed.noter.NoteHash(path, summed.hash.Sum64())
 	}

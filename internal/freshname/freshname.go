@@ -33,8 +33,8 @@ const (
 
 	// The catalog takes no longer name after a lease's prefix.
 	maxNameBytes = 64
-	// A process remembers this many of the paths that it has given up.
-	maxSpoiled = 4096
+	// A Recent remembers this many paths.
+	maxRecent = 4096
 )
 
 // Other returns a new path under the same lease's prefix, with the same extension: for t/a7-0.sst, t/a7-r1c9f03be-0.sst.
@@ -55,11 +55,11 @@ func Write(ctx context.Context, path string, write func(ctx context.Context, pat
 func Repeat(ctx context.Context, path string, try func(ctx context.Context, path string) (string, error)) (written string, err error) {
 	err = Retry(ctx, math.MaxInt, func(ctx context.Context, tries int) error {
 		next := path
-		if tries > 0 || spoiled.has(path) {
+		if tries > 0 || spoiled.Has(path) {
 			next = Other(path)
 		}
 		if written, err = try(ctx, next); errors.Is(err, ErrInDoubt) {
-			spoiled.add(path)
+			spoiled.Add(path)
 		}
 		return err
 	})
@@ -115,21 +115,24 @@ func Renaming(ctx context.Context) context.Context {
 func IsRenaming(ctx context.Context) bool { return ctx.Value(renamingKey{}) == true }
 
 // spoiled has the paths that were in doubt lately. It protects a program that repeats a failed upload by itself.
-var spoiled recent
+var spoiled Recent
 
-type recent struct {
+// Recent is a set of the latest few thousand paths that were added. The zero value is ready for concurrent use.
+type Recent struct {
 	mu    sync.RWMutex
 	paths map[string]bool
 	order []string
 }
 
-func (r *recent) has(path string) bool {
+// Has reports whether the set has a path.
+func (r *Recent) Has(path string) bool {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	return r.paths[path]
 }
 
-func (r *recent) add(path string) {
+// Add forgets the oldest path if the set is full.
+func (r *Recent) Add(path string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.paths[path] {
@@ -138,7 +141,7 @@ func (r *recent) add(path string) {
 	if r.paths == nil {
 		r.paths = map[string]bool{}
 	}
-	if len(r.order) == maxSpoiled {
+	if len(r.order) == maxRecent {
 		delete(r.paths, r.order[0])
 		r.order = r.order[1:]
 	}

@@ -102,7 +102,7 @@ func (r *race) send(ctx context.Context) (string, error) {
 	}
 	path := r.first
 	if r.began.Swap(true) {
-		spoiled.add(r.first)
+		spoiled.Add(r.first)
 		path = Other(r.first)
 	}
 	return path, r.store.Put(ctx, path, io.NewSectionReader(r.body, 0, r.body.Size()), r.body.Size())
