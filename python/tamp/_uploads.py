@@ -3,6 +3,7 @@
 import base64
 import functools
 import hashlib
+import io
 from typing import Any
 
 import pyarrow as pa
@@ -62,6 +63,19 @@ class ThroughBotocore:
         return made[1]
 
 
+class _SentOnce(io.BytesIO):
+    """aiohttp sends a request again if its connection breaks, and has no setting for that. So the body refuses."""
+
+    _is_spent = False
+
+    def read(self, size: int | None = -1, /) -> bytes:
+        if self._is_spent and self.tell() == 0:
+            raise ConnectionResetError("the upload got no answer")
+        piece = super().read(size)
+        self._is_spent = self._is_spent or bool(piece)
+        return piece
+
+
 class ThroughS3fs:
     """Takes one request, by a twin of a program's s3fs. Both s3fs and its botocore would otherwise repeat it."""
 
@@ -72,6 +86,7 @@ class ThroughS3fs:
     def _twin(self) -> Any:
         s3fs = self._s3fs
         config = s3fs.config_kwargs | _NO_TRAILERS | {"retries": {"mode": "standard", "total_max_attempts": 1}}
+        config["s3"] = (config.get("s3") or {}) | {"payload_signing_enabled": False}  # It would read the body too.
         options = s3fs.storage_options | {"config_kwargs": config, "skip_instance_cache": True}
         twin = type(s3fs)(*s3fs.storage_args, **options)
         twin.retries = 1
@@ -83,7 +98,7 @@ class ThroughS3fs:
         path = f"{self._folder}/{key}"
         bucket, _, key = path.partition("/")
         try:
-            self._twin.call_s3("put_object", Body=data.to_pybytes(), **_request(bucket, key, data))
+            self._twin.call_s3("put_object", Body=_SentOnce(data), **_request(bucket, key, data))
         except OSError as error:
             if isinstance(error.__cause__, ClientError):
                 raise error.__cause__ from None

@@ -3,6 +3,7 @@
 import base64
 import contextlib
 import hashlib
+import io
 from collections.abc import Callable, Iterator
 from types import SimpleNamespace
 from typing import Any
@@ -27,7 +28,10 @@ def bucket(monkeypatch: pytest.MonkeyPatch, size: int, fault: Fault) -> Iterator
     writes: list[Any] = []
 
     def write(gateway: Gateway) -> None:
-        skip_body(gateway)
+        if gateway.headers["Transfer-Encoding"]:
+            skip_body(gateway)
+        elif len(gateway.rfile.read(length := int(gateway.headers["Content-Length"] or 0))) < length:
+            return  # No store keeps a part of a body.
         writes.append(SimpleNamespace(path=gateway.path, headers=gateway.headers))
         gateway.server.objects[gateway.path.partition("?")[0]] = bytes(size)
         if not (status := fault(gateway, len(writes))):
@@ -82,7 +86,7 @@ def test_a_large_file_is_stored_though_every_upload_in_parts_loses_an_answer(mon
 
 
 class LikeS3fs:
-    """Repeats a call as s3fs does: by itself, and in its botocore."""
+    """Repeats a call as s3fs does: by itself, in its botocore, and once more in aiohttp."""
 
     retries = 5
 
@@ -93,9 +97,10 @@ class LikeS3fs:
         self._client = botocore.session.Session().create_client("s3", "us-east-1", endpoint_url=endpoint, config=config)
 
     def call_s3(self, method: str, **arguments: Any) -> Any:
-        for _ in range(self.retries - 1):
+        for _ in range(self.retries):
             with contextlib.suppress(botocore.exceptions.HTTPClientError):
                 return getattr(self._client, method)(**arguments)
+            arguments["Body"].seek(0)
         return getattr(self._client, method)(**arguments)
 
     def invalidate_cache(self, path: str) -> None:
@@ -105,7 +110,7 @@ class LikeS3fs:
         return {"type": "file", "size": 1}
 
     def open(self, path: str, mode: str) -> Any:
-        self.call_s3("put_object", Bucket="b", Key=path.partition("/")[2], Body=b"a")
+        self.call_s3("put_object", Bucket="b", Key=path.partition("/")[2], Body=io.BytesIO(b"a"))
         return pa.BufferOutputStream()
 
 
