@@ -283,7 +283,7 @@ func (f *burstRun) probeStore(ctx context.Context) (jobsPerS float64, written []
 	began := time.Now()
 	err = parallel(ctx, f.slots, len(uploads), func(ctx context.Context, i int) error {
 		for _, run := range uploads[i].runs {
-			if err := f.fetch(ctx, run.GetFiles()[0]); err != nil {
+			if err := fetch(ctx, f.store, run.GetFiles()[0].GetPath(), run.GetFiles()[0].GetBytes()); err != nil {
 				return err
 			}
 		}
@@ -293,8 +293,9 @@ func (f *burstRun) probeStore(ctx context.Context) (jobsPerS float64, written []
 	return ratio(len(uploads), time.Since(began).Seconds()), written, err
 }
 
-func (f *burstRun) fetch(ctx context.Context, file *tampv1.File) error {
-	body, err := f.store.Get(ctx, file.GetPath(), 0, int64(file.GetBytes()))
+// fetch reads an object, and discards it.
+func fetch(ctx context.Context, store *s3store.Store, path string, size uint64) error {
+	body, err := store.Get(ctx, path, 0, int64(size))
 	if err != nil {
 		return err
 	}

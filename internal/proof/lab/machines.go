@@ -104,10 +104,8 @@ func (f *fleetRun) meet(ctx context.Context, step string) error {
 	}
 	f.sayf("%s; waiting for the other machines", step)
 	for machine := 0; machine < f.machine.count; {
-		body, err := f.store.Get(ctx, mark(machine), 0, 1)
-		if err == nil {
+		if err := fetch(ctx, f.store, mark(machine), 1); err == nil {
 			machine++
-			_ = body.Close() // Only its presence matters.
 		} else if !errors.Is(err, fs.ErrNotExist) || !sleep(ctx, 250*time.Millisecond) {
 			return fmt.Errorf("wait for machine %d to have %s: %w", machine, step, err)
 		}
