@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 	"unicode/utf8"
 
 	"golang.org/x/sync/errgroup"
@@ -33,14 +34,14 @@ func (s *Store) Delete(ctx context.Context, paths []string) (failed map[string]e
 	var down error
 	follows := false
 	for batch := range slices.Chunk(paths, PageSize) {
-		pending := map[string]bool{}
-		for _, path := range batch {
-			pending[path] = true
-		}
+		pending := setOf(batch)
 		size, err := len(pending), down
-		if err == nil {
-			err, follows = s.deleteBatch(ctx, pending, failed, follows), true
+		if err == nil && size > s.batchSizer.keys() {
+			err = s.deleteInShortBatches(ctx, pending, failed)
+		} else if err == nil {
+			err = s.deleteBatch(ctx, pending, failed, follows)
 		}
+		follows = true
 		for path := range pending {
 			failed[path] = err
 		}
@@ -62,14 +63,20 @@ func (s *Store) deleteBatch(ctx context.Context, pending map[string]bool, failed
 	var part []string
 	choose := func() int {
 		paths = slices.DeleteFunc(paths, func(path string) bool { return !pending[path] })
-		part = paths[:min(len(paths), pace.batchKeys())]
+		part = paths[:min(len(paths), pace.batchKeys(), s.batchSizer.keys())]
 		return len(part)
 	}
 	for fits := !slices.ContainsFunc(paths, unfitForXML); fits && len(pending) > 0 && !s.noBatchDelete.Load(); c.follows = true {
 		together := c
 		together.choose = choose
 		err := s.do(ctx, together, func(ctx context.Context) error {
+			began := time.Now()
 			err := s.deleteTogether(ctx, part, pending, failed)
+			if err == nil {
+				s.batchSizer.observe(len(part), time.Since(began), s.timeout)
+			} else if errors.Is(ctx.Err(), context.DeadlineExceeded) && time.Since(began) > s.timeout/2 {
+				s.batchSizer.observe(len(part), s.timeout, s.timeout)
+			}
 			if unsupported(err) {
 				s.noBatchDelete.Store(true)
 				return nil

@@ -679,3 +679,4 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 - [Writes were acknowledged into a store that was known to be empty](writes-were-acknowledged-into-an-empty-store.md)
 - [A restore went on in a store that a running cluster had left](a-restore-went-on-in-a-store-that-a-running-cluster-had-left.md)
 - [The last try hid why a client waited](the-last-try-hid-why-a-client-waited.md)
+- [Garbage never went on a store that deletes each key slowly](deletes-that-outlast-their-time-limit.md)

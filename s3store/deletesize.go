@@ -1,0 +1,80 @@
+package s3store
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A batch of deletes should take no more than this share of a request's time limit.
+	batchShareOfTimeout = 8
+	leastBatchKeys      = 16
+	// So many shortened batches of one Store may be in flight.
+	shortBatchesAtOnce = 128
+)
+
+// A batchSizer learns how many keys a server can delete in one request. Some servers take each key of a batch in turn:
+// SeaweedFS on several machines needs a few round trips for each. A whole page then outlasts the request's time limit,
+// and would do so again at every retry, so that nothing was ever reported as deleted.
+type batchSizer struct {
+	// fewer is how many keys less than a page fit in a batch, so that the zero value allows whole pages.
+	fewer atomic.Int64
+}
+
+func (b *batchSizer) keys() int { return PageSize - int(b.fewer.Load()) }
+
+// observe adjusts the size after a batch of n keys took so long. A batch that met the time limit would have taken longer.
+func (b *batchSizer) observe(n int, took, timeout time.Duration) {
+	keys, target := b.keys(), timeout/batchShareOfTimeout
+	switch {
+	case took >= timeout:
+		keys = min(keys, n/batchShareOfTimeout/2)
+	case took > target:
+		keys = min(keys, int(time.Duration(n)*target/took))
+	case took < target/2:
+		keys = max(keys, 2*n)
+	}
+	b.fewer.Store(int64(PageSize - min(max(keys, leastBatchKeys), PageSize)))
+}
+
+// deleteInShortBatches does the work of deleteBatch in several requests at once, since a server that is slow for each key
+// spends that time waiting. The error is that of one batch that left some paths pending.
+func (s *Store) deleteInShortBatches(ctx context.Context, pending map[string]bool, failed map[string]error) (err error) {
+	var mu sync.Mutex
+	var batches sync.WaitGroup
+	for paths := range slices.Chunk(slices.Sorted(maps.Keys(pending)), s.batchSizer.keys()) {
+		batches.Go(func() {
+			left, refused := setOf(paths), map[string]error{}
+			batchErr := s.shortBatches.Acquire(ctx, 1)
+			if batchErr == nil {
+				batchErr = s.deleteBatch(ctx, left, refused, true)
+				s.shortBatches.Release(1)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			maps.Copy(failed, refused)
+			for _, path := range paths {
+				if !left[path] {
+					delete(pending, path)
+				}
+			}
+			if batchErr != nil {
+				err = batchErr
+			}
+		})
+	}
+	batches.Wait()
+	return err
+}
+
+func setOf(paths []string) map[string]bool {
+	set := make(map[string]bool, len(paths))
+	for _, path := range paths {
+		set[path] = true
+	}
+	return set
+}
