@@ -23,10 +23,12 @@ type FileMerger interface {
 	MergeFiles(ctx context.Context, task *worker.Task, runs [][]Input) (worker.Result, error)
 }
 
-// Input is a local copy of a file, which has been compared with its checksum.
+// Input is a local copy of a file, which has been compared with its checksum unless it is Partial.
 type Input struct {
 	File *tampv1.File
 	Data *io.SectionReader
+	// Partial is set if Data has only the bytes that a [SliceMerger] asked for.
+	Partial bool
 }
 
 // CheckFile compares what the catalog says of a file with what was found on reading all of it. A digest is compared
@@ -70,20 +72,20 @@ func (r *merger) mergeFiles(ctx context.Context, task *worker.Task, codec FileMe
 		scratches[i] = task.NewScratch()
 		defer scratches[i].Close()
 	}
-	if err := r.copyInputs(ctx, task, all, scratches); err != nil {
+	if err := r.copyInputs(ctx, task, codec, all, scratches); err != nil {
 		return worker.Result{}, err
 	}
 	return codec.MergeFiles(ctx, task, runs)
 }
 
 // copyInputs fills each scratch from a connection of its own.
-func (r *merger) copyInputs(ctx context.Context, task *worker.Task, inputs []*Input, scratches []*worker.Scratch) error {
+func (r *merger) copyInputs(ctx context.Context, task *worker.Task, codec FileMerger, inputs []*Input, scratches []*worker.Scratch) error {
 	group, copying := errgroup.WithContext(ctx)
 	var taken atomic.Int64
 	for _, scratch := range scratches {
 		group.Go(func() (err error) {
 			for i := taken.Add(1) - 1; int(i) < len(inputs) && err == nil; i = taken.Add(1) - 1 {
-				inputs[i].Data, err = r.copyInput(copying, task, inputs[i].File, scratch)
+				err = r.copyInput(copying, task, codec, inputs[i], scratch)
 			}
 			return err
 		})
@@ -91,17 +93,22 @@ func (r *merger) copyInputs(ctx context.Context, task *worker.Task, inputs []*In
 	return group.Wait()
 }
 
-func (r *merger) copyInput(ctx context.Context, task *worker.Task, file *tampv1.File, to *worker.Scratch) (*io.SectionReader, error) {
+func (r *merger) copyInput(ctx context.Context, task *worker.Task, codec FileMerger, in *Input, to *worker.Scratch) (err error) {
+	if parts, ok := codec.(SliceMerger); ok && task.Job.GetSlice().Shares(in.File) && in.File.Bytes > smallInputBytes {
+		in.Data, err = copyPart(ctx, task, parts, in.File, to)
+		if in.Partial = in.Data != nil; in.Partial || err != nil {
+			return err
+		}
+	}
 	began := time.Now()
-	body, err := task.Open(ctx, file)
+	body, err := task.Open(ctx, in.File)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer body.Close()
 	// A store may send its request only at the first read, so the whole copy is timed.
-	data, err := to.Append(body, int64(file.Bytes))
-	if err == nil {
+	if in.Data, err = to.Append(body, int64(in.File.Bytes)); err == nil {
 		r.store.saw(time.Since(began))
 	}
-	return data, err
+	return err
 }

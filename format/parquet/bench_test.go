@@ -7,12 +7,16 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 var (
 	inputs = flag.String("inputs", "", "a folder of files for BenchmarkFolder, such as peers/merges/shapes.py makes")
 	sortBy = flag.String("sort-by", "series,time", "their sort columns")
 	output = flag.String("output", "", "a file for a copy of the first output")
+	puts   = flag.Bool("put", false, "convert the inputs first, as the Go writer does")
+	newest = flag.Bool("newest-wins", false, "keep one row for each key")
 )
 
 func BenchmarkSmallJob(b *testing.B) {
@@ -29,12 +33,22 @@ func BenchmarkFolder(b *testing.B) {
 	}
 	names, _ := filepath.Glob(filepath.Join(*inputs, "*.parquet"))
 	tb := newTable(strings.Split(*sortBy, ",")...)
+	if *newest {
+		tb.spec.MergeRule = tampv1.MergeRule_MERGE_RULE_NEWEST_WINS
+		tb.spec.FormatOptions = strings.Replace(tb.spec.FormatOptions, "{", `{"newest_wins":true,`, 1)
+	}
+	store := tb.ingest
+	if *puts {
+		store = tb.put
+	}
 	for _, name := range names {
 		data, err := os.ReadFile(name)
+		if err == nil {
+			err = store(data)
+		}
 		if err != nil {
 			b.Fatal(err)
 		}
-		tb.mustIngest(b, data)
 	}
 	benchmarkMerge(b, tb)
 }

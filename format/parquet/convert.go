@@ -110,7 +110,7 @@ func (c *conversion) run(store sink) error {
 		if err != nil {
 			return err
 		}
-		p.progress = c.task.Progress
+		p.progress, p.mends = c.task.Progress, true
 		if err := c.write(&j, p, cell, store); err != nil {
 			return err
 		}

@@ -8,11 +8,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/quarrystone/tamp/format"
+	"github.com/quarrystone/tamp/format/parquet"
 	"github.com/quarrystone/tamp/internal/columns"
 	"github.com/quarrystone/tamp/worker"
 )
@@ -26,10 +28,26 @@ func TestEveryReaderReadsFromAnOutputWhatItReadFromTheInputs(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	python(t, "faithful.py", "write", dir, strconv.Itoa(*firstSeed), strconv.Itoa(*schemas))
-	refused := mergeCases(t, dir)
+	refused := mergeCases(t, dir, slices.Clone)
 	// Writers sometimes store the same rows as different types, such as DuckDB's timestamps, which have no zone.
 	if t.Logf("%d generated files were refused", refused); refused > *schemas/2 {
 		t.Error("that is too many for the test to mean much")
+	}
+	python(t, "faithful.py", "check", dir)
+}
+
+// The files that are stored as they are get a seal, as Python's have, and every row group is large enough to be copied.
+func TestEveryReaderReadsFromCopiedRowGroupsWhatItReadFromTheInputs(t *testing.T) {
+	var withNotes, withoutNotes int
+	dir := t.TempDir()
+	python(t, "faithful.py", "write", dir, strconv.Itoa(*firstSeed), strconv.Itoa(*schemas/2), "apart")
+	restoreSizes, stopCounting := parquet.CopyEveryGroup(), parquet.CountCopies(&withNotes, &withoutNotes)
+	mergeCases(t, dir, parquet.Sealed)
+	restoreSizes()
+	stopCounting()
+	t.Parallel()
+	if t.Logf("%d row groups were copied with notes, and %d without", withNotes, withoutNotes); min(withNotes, withoutNotes) < *schemas/5 {
+		t.Error("that is too few for the test to mean much")
 	}
 	python(t, "faithful.py", "check", dir)
 }
@@ -38,19 +56,19 @@ func TestAWriterAdmitsWhatEveryOtherDoes(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	python(t, "cases.py", "write", dir)
-	mergeCases(t, dir)
+	mergeCases(t, dir, slices.Clone)
 	python(t, "cases.py", "check", dir)
 }
 
-// mergeCases counts the refusals of generated files.
-func mergeCases(t *testing.T, dir string) (refused int) {
+// mergeCases counts the refusals of generated files. stored gives the bytes of a file that is not converted.
+func mergeCases(t *testing.T, dir string, stored func([]byte) []byte) (refused int) {
 	cases, err := filepath.Glob(filepath.Join(dir, "*"))
 	if err != nil || len(cases) == 0 {
 		t.Fatal(cases, err)
 	}
 	for _, folder := range cases {
 		t.Run(filepath.Base(folder), func(t *testing.T) {
-			c := &mergeCase{T: t, table: newTable("k"), folder: folder}
+			c := &mergeCase{T: t, table: newTable("k"), folder: folder, stored: stored}
 			refused += c.storeInputs()
 			c.mergeInputs()
 		})
@@ -63,6 +81,7 @@ type mergeCase struct {
 	*testing.T
 	*table
 	folder string
+	stored func([]byte) []byte
 }
 
 func (c *mergeCase) read(name string) string {
@@ -100,7 +119,7 @@ func (c *mergeCase) storeInput(name string) error {
 			}
 		}()
 	}
-	return c.ingest(data)
+	return c.ingest(c.stored(data))
 }
 
 // storeInputs removes those that are refused.

@@ -10,6 +10,7 @@ import (
 	footer "github.com/parquet-go/parquet-go/format"
 
 	"github.com/quarrystone/tamp/format"
+	"github.com/quarrystone/tamp/format/internal/merging"
 	"github.com/quarrystone/tamp/format/parquet/internal/column"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
@@ -27,6 +28,8 @@ type input struct {
 	// groups leaves out those that have no rows.
 	groups []footer.RowGroup
 	rows   int64
+	// bytes is about how much of the file those take.
+	bytes int64
 	// isOlderOutput is set if its encodings and filters may not be those that its rows were written with.
 	isOlderOutput bool
 	isDuckDBs     bool
@@ -41,6 +44,36 @@ type input struct {
 	distinctPerRow float64
 	// found gains the rows, keys and digest that a pass finds.
 	found *tampv1.File
+	// inSlice gains those of the rows that are in the pass's slice. stored is the same, as the file's own schema hashes them.
+	inSlice, stored merging.Sum
+
+	// These are set only for a job's inputs that are large enough to be copied from. notes is nil, or has one for each group.
+	isSealed bool
+	notes    []note
+	// isTrimmed is set if groups has only some of the file's, which follow rowsBefore rows.
+	isTrimmed  bool
+	rowsBefore int64
+	// A file that a pass reads by parts has them here, and is the whole of each. block is set if a part might be copied.
+	parts []*input
+	whole *input
+	block *block
+}
+
+func storedBytes(group *footer.RowGroup) (size int64) {
+	for i := range group.Columns {
+		size += group.Columns[i].MetaData.TotalCompressedSize
+	}
+	return size
+}
+
+// onlyGroup returns the file as if it had one row group.
+func (in *input) onlyGroup(group int) *input {
+	alone := *in
+	alone.groups, alone.rows, alone.isTrimmed, alone.parts = in.groups[group:group+1], in.groups[group].NumRows, true, nil
+	if alone.bytes = storedBytes(&in.groups[group]); in.notes != nil {
+		alone.notes = in.notes[group : group+1]
+	}
+	return &alone
 }
 
 // openInput shares like's schema if the file's is the same, as it usually is. like may be nil.
@@ -50,7 +83,7 @@ func openInput(data io.ReaderAt, size int64, like *schema) (_ *input, err error)
 	if err != nil {
 		return nil, err
 	}
-	in := &input{schema: like, data: data, size: size, isOlderOutput: strings.HasPrefix(metadata.CreatedBy, olderCreatedBy)}
+	in := &input{schema: like, data: data, size: size, bytes: size, isOlderOutput: strings.HasPrefix(metadata.CreatedBy, olderCreatedBy)}
 	in.isDuckDBs, in.isTamps = strings.HasPrefix(metadata.CreatedBy, "DuckDB"), metadata.CreatedBy == createdBy
 	// Ordered categories are part of a schema, and are not in the footer.
 	if like == nil || !like.isOf(metadata) || slices.ContainsFunc(like.leaves, (*node).hasOrderedCategories) {

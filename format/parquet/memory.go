@@ -205,7 +205,7 @@ func (j *job) checkRowDigest(in *input, n need) error {
 		return err
 	}
 	defer release()
-	digest, err := j.rowDigest(in)
+	digest, err := j.rowDigest(in, merging.Slice{})
 	if err != nil {
 		return err
 	}
@@ -245,6 +245,7 @@ func (j *job) rewrite(in *input, before need) (after need, _ error) {
 	if err != nil {
 		return need{}, err
 	}
-	in.data, in.size, in.groups = smaller.data, smaller.size, smaller.groups
+	in.data, in.size, in.bytes, in.groups = smaller.data, smaller.size, smaller.size, smaller.groups
+	in.isSealed, in.notes = false, nil
 	return p.survey(in)
 }

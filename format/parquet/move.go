@@ -1,6 +1,11 @@
 package parquet
 
-import "github.com/quarrystone/tamp/format/parquet/internal/column"
+import (
+	"cmp"
+
+	"github.com/quarrystone/tamp/format/internal/merging"
+	"github.com/quarrystone/tamp/format/parquet/internal/column"
+)
 
 // reorder is nil, except in a test that plants a bug.
 var reorder func(leaf *node, order []uint16) []uint16
@@ -17,6 +22,9 @@ func (p *pass) moveColumn(c *passColumn, groups []*rowGroup) error {
 		}
 	}
 	for _, group := range groups {
+		if group.copyOf != nil {
+			continue
+		}
 		p.startChunk(c)
 		for i := range group.batches {
 			if err := p.readBatch(c, &group.batches[i]); err != nil {
@@ -71,6 +79,12 @@ func (p *pass) moveBatch(c *passColumn, b *batch) error {
 		column.Gather(v, &p.unsorted, &c.leaf.stored, p.orderOfItems(order))
 	}
 	c.add(p.sums[b.start:b.end], v, &p.hashes)
+	if c.indexer != nil {
+		if c.leaf.listLevels().firstSurplus(v, 0) >= 0 {
+			return column.ErrMustRewrite
+		}
+		return cmp.Or(p.ctx.Err(), c.indexer.Write(v))
+	}
 	if err := p.ctx.Err(); err != nil || p.out == nil || b.kept == 0 {
 		return err
 	}
@@ -122,7 +136,13 @@ func (p *pass) sumDigests(group *rowGroup) {
 				digest += hash
 			}
 			*t.in.found.ColumnDigest += digest
-			group.digest, hashes = group.digest+digest, hashes[t.rows:]
+			if hashes = hashes[t.rows:]; !b.isOutside {
+				group.digest += digest
+				t.in.inSlice.Add(merging.Sum{Rows: uint64(t.rows), Digest: digest})
+			}
+		}
+		if b.isOutside {
+			continue
 		}
 		for _, sum := range sums[b.kept:][:b.deleted] {
 			group.digest -= mix(sum)

@@ -85,14 +85,21 @@ func (b *keyBuffer) appendKey(key []byte, row int) []byte {
 	return key
 }
 
+func (b *keyBuffer) keyLeaves() (leaves []*node) {
+	for i := range b.columns {
+		leaves = append(leaves, b.columns[i].cursor.leaf)
+	}
+	return leaves
+}
+
 func (b *keyBuffer) hasMore() bool { return b.unread > 0 || len(b.later) > 0 }
 
 // fill tops the buffer up to size rows, if it is under half full, and checks the new ones.
 func (b *keyBuffer) fill(size int) error {
 	previous := b.in
-	if b.next == b.end && b.unread == 0 && len(b.later) > 0 {
+	if b.next == b.end && b.unread == 0 && len(b.later) > 0 && b.waiting() == nil {
 		b.in, b.later, b.unread = b.later[0], b.later[1:], b.later[0].rows
-		b.in.found = &tampv1.File{ColumnDigest: new(uint64)}
+		b.in.found, b.in.inSlice = &tampv1.File{ColumnDigest: new(uint64)}, merging.Sum{}
 	}
 	kept := b.end - b.next
 	if b.unread == 0 || 2*kept >= size {
@@ -152,7 +159,9 @@ func (c *keyColumn) refill(in *input, next, end, rows int) error {
 }
 
 // rowNumber counts from 1 in the file, for a row that is in the buffer.
-func (b *keyBuffer) rowNumber(row int) int64 { return b.in.rows - b.unread - int64(b.end-row) + 1 }
+func (b *keyBuffer) rowNumber(row int) int64 {
+	return b.in.rowsBefore + b.in.rows - b.unread - int64(b.end-row) + 1
+}
 
 // checkLengths encodes the keys from that row on only if one of them could be too long.
 func (b *keyBuffer) checkLengths(from int) error {
@@ -180,7 +189,7 @@ func (b *keyBuffer) checkOrder(from int, previous *input) error {
 	if previous != nil {
 		order := bytes.Compare(b.appendKey(nil, from), previous.found.MaxKey)
 		if !b.rule.AllowsInRun(order) && previous != b.in {
-			return errors.New("its first key does not follow the last of the file before it")
+			return b.in.doesNotFollow(previous)
 		}
 		if !b.rule.AllowsInRun(order) {
 			return b.outOfOrder(from, order)
@@ -252,12 +261,12 @@ func (b *keyBuffer) countUntil(limit int, stop func(row int) bool) int {
 }
 
 // chooseBatch sets each buffer's count to rows that come before all that are not chosen, read or unread. It returns
-// their number, which is 0 only at the end. Among equal keys an older run's rows come first.
+// their number, which is 0 only if no buffer has a row. Among equal keys an older run's rows come first. Runs that wait are left out.
 func chooseBatch(buffers []*keyBuffer, unique bool) (rows int) {
 	// Of the runs that have unread rows, bound is the one whose last key read is least. No unread row is below that key.
 	var bound *keyBuffer
 	for _, b := range buffers {
-		if b.hasMore() && (bound == nil || b.compare(b.end-1, bound, bound.end-1) < 0) {
+		if b.next < b.end && b.hasMore() && (bound == nil || b.compare(b.end-1, bound, bound.end-1) < 0) {
 			bound = b
 		}
 	}
@@ -280,15 +289,17 @@ func chooseBatch(buffers []*keyBuffer, unique bool) (rows int) {
 	return rows
 }
 
-// cutBatch takes the rows at or above a key out of the batch.
-func cutBatch(buffers []*keyBuffer, cut []byte) {
+// cutBatch takes the rows at or above a key out of the batch, and returns how many are left.
+func cutBatch(buffers []*keyBuffer, cut []byte) (rows int) {
 	var key []byte
 	for _, b := range buffers {
 		b.count = b.countUntil(b.count, func(row int) bool {
 			key = b.appendKey(key[:0], row)
 			return bytes.Compare(key, cut) >= 0
 		})
+		rows += b.count
 	}
+	return rows
 }
 
 // endsOfBatch returns the least and the greatest key of the chosen rows.

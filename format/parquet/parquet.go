@@ -21,6 +21,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/quarrystone/tamp/format"
+	"github.com/quarrystone/tamp/format/internal/merging"
 	"github.com/quarrystone/tamp/internal/columns"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
@@ -45,7 +46,7 @@ func (parquetFormat) Name() string { return Name }
 
 // Capabilities are those of a worker that has the format. See [worker.Capable].
 func (parquetFormat) Capabilities() []string {
-	return []string{"parquet+schema", "parquet+delete", "parquet+sweep", "parquet+fold", TiedCells}
+	return []string{"parquet+schema", "parquet+delete", "parquet+sweep", "parquet+fold", Name + tampv1.SlicesCapability, TiedCells}
 }
 
 func (parquetFormat) Codec(table *tampv1.TableSpec) (format.Codec, error) { return newCodec(table) }
@@ -104,15 +105,15 @@ func Describe(table *tampv1.TableSpec, file io.ReaderAt, size int64) (described 
 		return nil, nil, err
 	}
 	return examine(table, file, size, func(c *codec, in *input) (*tampv1.File, error) {
-		found, err := c.summarize(context.Background(), in, in.schema, nil)
+		read, err := c.readAlone(context.Background(), in, in.schema, nil, merging.Slice{})
 		if err != nil {
 			return nil, err
 		}
 		if err := in.checkReadable(); err != nil {
 			return nil, err
 		}
-		found.Checksum = &checksum
-		return found, nil
+		read.found.Checksum = &checksum
+		return read.found, nil
 	})
 }
 

@@ -38,6 +38,7 @@ type table struct {
 	runs    []*tampv1.Run
 	cuts    [][]byte
 	rewrite *tampv1.Rewrite
+	slice   *tampv1.Slice
 	names   int
 }
 
@@ -90,7 +91,7 @@ func (tb *table) mustIngest(t fataler, files ...[]byte) {
 
 func (tb *table) tryMerge(runs []*tampv1.Run) (worker.Result, error) {
 	tb.names++
-	lease := &tampv1.Lease{Prefix: fmt.Sprint(tb.names, "-"), Table: tb.spec, Job: &tampv1.Job{Inputs: runs, CutKeys: tb.cuts, Rewrite: tb.rewrite}}
+	lease := &tampv1.Lease{Prefix: fmt.Sprint(tb.names, "-"), Table: tb.spec, Job: &tampv1.Job{Inputs: runs, CutKeys: tb.cuts, Rewrite: tb.rewrite, Slice: tb.slice}}
 	return format.Merger(parquet.Format).Merge(context.Background(), worker.NewTask(lease, tb.store, nil))
 }
 

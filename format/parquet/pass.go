@@ -25,7 +25,12 @@ var sizes = struct {
 	openReaderFactor int64
 	// A row group also ends at groupWeight. pyarrow cannot read one that is over readableWeight.
 	groupWeight, readableWeight int64
-}{groupRows: 1 << 20, windowRows: 1<<20 - batchRows, openReaderFactor: 4, groupWeight: 512 << 20, readableWeight: 1<<31 - 2}
+	// Unless a table says otherwise, a row group grows to leastGroupBytes. A file under leastNotedBytes is never copied from.
+	leastGroupBytes, leastNotedBytes int64
+}{
+	groupRows: 1 << 20, windowRows: 1<<20 - batchRows, openReaderFactor: 4, groupWeight: 512 << 20, readableWeight: 1<<31 - 2,
+	leastGroupBytes: 2 << 20, leastNotedBytes: 64 << 10,
+}
 
 // A pass merges runs, and checks each file's order and takes its digest on the way. With no output it only checks.
 //
@@ -33,7 +38,8 @@ var sizes = struct {
 // Then it moves each other column through that order. So it holds one page and dictionary for each run, and not
 // one for each column of each run, and its loops are over values of one type.
 type pass struct {
-	ctx context.Context
+	ctx   context.Context
+	codec *codec
 	// progress may be nil.
 	progress func()
 	// reserve is set if the memory for reading a leaf by itself has not been reserved.
@@ -46,6 +52,10 @@ type pass struct {
 	out *output
 	// cuts are those above the keys so far. No row group spans one.
 	cuts merging.Cuts
+	// slice has the keys that are written.
+	slice merging.Slice
+	// A row group ends at groupRows, and a window at windowRows.
+	groupRows, windowRows int
 	// keepReaders is set if memory allows a reader for each column of each run, so that no page is decoded twice.
 	keepReaders bool
 	// rowsWithinKey is set if a file should have only one row group. That may grow to so many rows before it parts equal keys.
@@ -68,6 +78,8 @@ type pass struct {
 	readers []column.Reader
 	writer  column.Writer
 	lastKey []byte
+	// bytesSinceNewKey is about the size of the row groups since the last with which a file could have begun.
+	bytesSinceNewKey uint64
 
 	// orders has, for each row of the window, its place among its batch's rows as they are read, run by run.
 	// sums has what the columns so far have added to the row's hash.
@@ -88,6 +100,8 @@ type passColumn struct {
 	plan    column.Plan
 	cursors []cursor
 	writer  *column.Writer
+	// indexer is nil unless the pass reads a part that is to be copied.
+	indexer *column.Indexer
 	load    load
 	// scales is nil unless the leaf is heavy.
 	scales map[*input]scale
@@ -98,6 +112,8 @@ type batch struct {
 	takes []take
 	// Its rows are from start up to end in the window. The first kept of them are written, the next are deleted, and the rest overwritten.
 	start, end, kept, deleted int
+	// isOutside is set if all its rows are outside the slice, and so none of those.
+	isOutside bool
 }
 
 type take struct {
@@ -119,7 +135,11 @@ type rowGroup struct {
 	// digest is of the rows that are written.
 	digest               uint64
 	overwritten, deleted merging.Sum
-	chunks               []*column.Chunk
+	// outside counts the rows of the batches that are outside the slice.
+	outside int
+	chunks  []*column.Chunk
+	// copyOf is the part whose pages the group has, or nil if they were written anew.
+	copyOf *input
 }
 
 // newPass prepares to merge runs into the columns of s. Each file has the sort columns, and a row.
@@ -132,7 +152,8 @@ func (c *codec) newPass(ctx context.Context, s *schema, runs [][]*input) (*pass,
 	if err != nil {
 		return nil, err
 	}
-	p := &pass{ctx: ctx, schema: s, runs: runs, rule: merging.Rule{AppendOnly: !c.table.NewestWins}, readers: make([]column.Reader, len(runs))}
+	p := &pass{ctx: ctx, codec: c, schema: s, runs: runs, rule: merging.Rule{AppendOnly: !c.table.NewestWins}, readers: make([]column.Reader, len(runs))}
+	p.groupRows, p.windowRows = sizes.groupRows, sizes.windowRows
 	portable := c.published
 	for _, leaf := range s.leaves {
 		c := &passColumn{hasher: newHasher(leaf), writer: &p.writer}
@@ -153,19 +174,29 @@ func (c *codec) newPass(ctx context.Context, s *schema, runs [][]*input) (*pass,
 	return p, nil
 }
 
+// newReadingPass prepares to check one run.
+func (c *codec) newReadingPass(ctx context.Context, s *schema, run []*input, progress func()) (*pass, error) {
+	p, err := c.newPass(ctx, s, [][]*input{run})
+	if err != nil {
+		return nil, err
+	}
+	if p.progress = progress; len(s.leaves) <= fewColumns {
+		// With no reader to open again, a window can be small enough to stay in the processor's cache.
+		p.keepReaders, p.groupRows, p.windowRows = true, batchRows, 1
+	}
+	return p, nil
+}
+
 // runWeighed is run for a pass that has an output, and whose inputs have been surveyed.
 func (p *pass) runWeighed() error {
 	if err := p.weigh(); err != nil {
 		return err
 	}
-	if p.rowsWithinKey > 0 {
-		p.out.oneGroupPerFile, p.out.groupBytes = true, min(p.out.groupBytes*groupsPerFile, maxGroupBytes)
-	}
 	return p.run()
 }
 
 func (p *pass) run() error {
-	expected := min(p.chooseBufferRows(), int64(sizes.groupRows))
+	expected := min(p.chooseBufferRows(), int64(p.groupRows))
 	p.orders, p.sums = make([]uint16, 0, expected), make([]uint64, 0, expected)
 	for {
 		groups, err := p.orderWindow()
@@ -197,7 +228,7 @@ func (p *pass) chooseBufferRows() (total int64) {
 	for _, in := range slices.Concat(p.runs...) {
 		rows, total = min(rows, batchBytes/in.bytesPerRow()), total+in.rows
 		if p.out != nil {
-			rows = min(rows, p.out.groupBytes/2/max(in.size/in.rows, 1))
+			rows = min(rows, p.out.layout.groupBytes/2/max(in.bytes/in.rows, 1))
 		}
 	}
 	p.bufferRows = max(int(rows)/len(p.runs), 1)
@@ -212,12 +243,13 @@ func (p *pass) chooseBufferRows() (total int64) {
 // orderWindow finds the order of the next rows, and moves their sort columns. It returns no groups at the end.
 func (p *pass) orderWindow() (groups []*rowGroup, _ error) {
 	p.orders, p.sums = p.orders[:0], p.sums[:0]
-	for estimate := 0.0; len(p.orders) < sizes.windowRows && estimate < windowBytes; {
+	for estimate := 0.0; len(p.orders) < p.windowRows && estimate < windowBytes; {
 		group, err := p.orderGroup()
 		if err != nil || group == nil {
 			return groups, err
 		}
 		groups, estimate = append(groups, group), estimate+group.estimate
+		p.bytesSinceNewKey = p.bytesSinceNewKey*uint64(column.One(group.splitsKey)) + uint64(group.estimate)
 	}
 	return groups, nil
 }
@@ -226,9 +258,12 @@ func (p *pass) orderWindow() (groups []*rowGroup, _ error) {
 func (p *pass) orderGroup() (*rowGroup, error) {
 	var group *rowGroup
 	for {
-		rows, err := p.chooseRows()
+		rows, copied, err := p.chooseRows()
 		if err != nil {
 			return nil, err
+		}
+		if copied != nil && group == nil {
+			return p.copyPart(copied)
 		}
 		if rows == 0 {
 			break
@@ -241,8 +276,8 @@ func (p *pass) orderGroup() (*rowGroup, error) {
 		if group == nil {
 			group = p.startGroup(first, splitsKey)
 		}
-		if p.cuts.Reached(last) {
-			cutBatch(p.buffers, p.cuts[0])
+		if cut := p.cutWithin(first, last); cut != nil {
+			cutBatch(p.buffers, cut)
 			_, last = endsOfBatch(p.buffers)
 		}
 		if err := p.takeBatch(group, first, last); err != nil {
@@ -258,23 +293,50 @@ func (p *pass) orderGroup() (*rowGroup, error) {
 	return group, nil
 }
 
-func (p *pass) chooseRows() (int, error) {
-	for _, b := range p.buffers {
-		if err := b.fill(p.bufferRows); err != nil {
-			return 0, err
+// chooseRows returns how many rows it has chosen, or else the run whose part is to be copied next. It returns neither at the end.
+func (p *pass) chooseRows() (rows int, copied *keyBuffer, _ error) {
+	for {
+		for _, b := range p.buffers {
+			if err := b.fill(p.bufferRows); err != nil {
+				return 0, nil, err
+			}
 		}
+		rows = chooseBatch(p.buffers, !p.rule.AppendOnly)
+		run, err := p.firstWaiting()
+		if run == nil || err != nil {
+			return rows, nil, err
+		}
+		if rows = cutBatch(p.buffers, run.waiting().block.First); rows > 0 {
+			return rows, nil, nil
+		}
+		if ready, err := p.prepareCopy(run); ready || err != nil {
+			return 0, run, err
+		}
+		run.waiting().block = nil
 	}
-	return chooseBatch(p.buffers, !p.rule.AppendOnly), nil
+}
+
+// cutWithin returns a key before which a batch must end, or nil.
+func (p *pass) cutWithin(first, last []byte) []byte {
+	switch {
+	case p.slice.Below(first) && !p.slice.Below(last):
+		return p.slice.From
+	case p.cuts.Reached(last):
+		return p.cuts[0]
+	case !p.slice.Beyond(first) && p.slice.Beyond(last):
+		return p.slice.Before
+	}
+	return nil
 }
 
 func (p *pass) groupEndsBefore(group *rowGroup, key []byte, rows int, splitsKey bool) bool {
-	rows += int(group.deleted.Rows) // They take room in the window too.
+	rows += int(group.deleted.Rows) + group.outside // They take room in the window too.
 	switch {
 	case splitsKey && p.rowsWithinKey > 0:
 		h := group.heft.plus(p.heftOfBatch())
 		h.weight /= groupWeightsPerFile
 		return group.rows+int64(rows) > p.rowsWithinKey || h.isTooMuch()
-	case group.rows+int64(rows) > int64(sizes.groupRows), p.cuts.Reached(key):
+	case group.rows+int64(rows) > int64(p.groupRows), p.cuts.Reached(key):
 		return true
 	case p.out == nil:
 		return false
@@ -316,7 +378,7 @@ func (p *pass) takeBatch(group *rowGroup, first, last []byte) error {
 	for run, b := range p.buffers {
 		if b.count > 0 {
 			next.takes, next.end = append(next.takes, take{run, b.in, b.count}), next.end+b.count
-			estimate += float64(b.count) * float64(b.in.size) / float64(b.in.rows)
+			estimate += float64(b.count) * float64(b.in.bytes) / float64(b.in.rows)
 		}
 	}
 	rows := next.end - next.start
@@ -324,7 +386,9 @@ func (p *pass) takeBatch(group *rowGroup, first, last []byte) error {
 	p.sorter.sortBatch(column.Extend(&p.orders, rows))
 	clear(column.Extend(&p.sums, rows))
 	next.kept = rows
-	if len(next.takes) > 1 && p.rule.Fate(true, false) == merging.Overwritten {
+	if next.isOutside = p.slice.Below(first) || p.slice.Beyond(first); next.isOutside {
+		next.kept, group.outside = 0, group.outside+rows
+	} else if len(next.takes) > 1 && p.rule.Fate(true, false) == merging.Overwritten {
 		next.kept = p.putOverwrittenLast(p.orders[next.start:])
 	}
 	if winners := p.orders[next.start:][:next.kept]; p.deletes {

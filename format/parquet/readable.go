@@ -202,7 +202,7 @@ func (p *pass) checkFilters(in *input) error {
 // checkBounds looks at unsigned integers and at decimals in bytes, whose bounds polars takes in another order.
 func (p *pass) checkBounds(in *input) error {
 	for _, leaf := range in.leaves {
-		if !leaf.unsigned() && (!leaf.stored.HasTexts() || !annotated[*footer.DecimalType](leaf)) {
+		if !leaf.mayHaveFalseBounds() {
 			continue
 		}
 		for group := range in.groups {
@@ -228,10 +228,4 @@ func (p *pass) checkBounds(in *input) error {
 		}
 	}
 	return nil
-}
-
-func (in *input) onlyGroup(group int) *input {
-	alone := *in
-	alone.groups, alone.rows = in.groups[group:group+1], in.groups[group].NumRows
-	return &alone
 }

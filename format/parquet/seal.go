@@ -80,7 +80,7 @@ func openSealed(file io.ReaderAt, size int64) (*sealedFile, error) {
 	if err := column.ReadAt(file, headers, at-int64(len(headers))); err != nil {
 		return nil, err
 	}
-	sealed := &sealedFile{file: file}
+	sealed := &sealedFile{file: file, beforeHeaders: column.Extent{Offset: start, Length: at - int64(len(headers)) - start}}
 	for len(headers) > 0 {
 		if len(headers) < placeBytes || int64(binary.LittleEndian.Uint32(headers[8:])) > int64(len(headers)-placeBytes) {
 			return nil, errSealBroken
@@ -96,6 +96,8 @@ func openSealed(file io.ReaderAt, size int64) (*sealedFile, error) {
 type sealedFile struct {
 	file    io.ReaderAt
 	headers []pageHeader
+	// beforeHeaders is the sealed bytes that come before those copies.
+	beforeHeaders column.Extent
 }
 
 type pageHeader struct {

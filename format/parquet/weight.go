@@ -79,8 +79,11 @@ func (l *load) mayExceed(limit int64, leaf *node, longest int64) bool {
 
 func (n *node) isNested() bool { return n.parent.parent != nil || n.maxRepetition > 0 }
 
-// weigh gives the pass a scale for each heavy leaf of each input.
+// weigh gives a pass that has an output a scale for each heavy leaf of each input.
 func (p *pass) weigh() error {
+	if p.rowsWithinKey > 0 {
+		p.out.oneGroupPerFile, p.out.layout.groupBytes = true, min(int64(p.out.ledger.TargetBytes), maxGroupBytes)
+	}
 	inputs := slices.Concat(p.runs...)
 	for _, c := range p.columns {
 		if !c.load.mayExceed(sizes.groupWeight, c.leaf, c.load.largestDictionary) {

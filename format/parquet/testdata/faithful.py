@@ -4,6 +4,7 @@
 its own value of the sort column "k". A file named "mode" says how they reach the table: "put" converts them, "import"
 stores them as they are, and "older" does so as earlier releases did. One named "refused" holds any words that the
 refusal of the last input must have, or "stays" if it is the merge that refuses.
+With a further argument "apart", generated files overlap so little that their row groups can be copied.
 "check FOLDER" compares the outputs with the inputs that were taken.
 """
 
@@ -132,16 +133,21 @@ def by_duckdb(table: Any) -> Writer:
     return write
 
 
-def generated() -> list[Writer]:
+def generated(*, apart: bool = False) -> list[Writer]:
+    """With apart, only a late row may overlap another file's, and pyarrow's pages have checksums, so that a merge can copy them."""
     families = {f"c{i}": family(3) for i in range(rng.randint(1, 5))}
     usual = rng.choice(["pyarrow", "pyarrow", "pandas", "polars", "duckdb"])
+    drawn = {name: kinds.draw() for name, kinds in families.items()} if apart else {}
     writers = []
     for file in range(3):
         n = rng.choice([1, 150, 150])
         columns = {"k": pa.array(sorted(3 * k + file for k in rng.sample(range(200), n)))}
-        for name in rng.sample(sorted(families), len(families)):
-            if rng.random() < 0.85:
-                kind, make = families[name].draw()
+        if apart:
+            late = [file] if rng.random() < 0.3 else []
+            columns = {"k": pa.array([*late, *range(1000 * file + 10, 1000 * file + 160)][:n])}
+        for name in sorted(families) if apart else rng.sample(sorted(families), len(families)):
+            if apart or rng.random() < 0.85:
+                kind, make = drawn[name] if apart and rng.random() < 0.9 else families[name].draw()
                 # The rows that are cut off leave unused categories behind.
                 columns[name] = pa.array([maybe(make) for _ in range(150)], kind)[:n]
         table = pa.table(columns, metadata={"file": str(file), "owner": "test"})
@@ -162,7 +168,10 @@ def generated() -> list[Writer]:
                     "data_page_size": rng.choice([100, 10**6]),
                 }
                 options |= {"store_decimal_as_integer": rng.choice([True, False])}
-                if n > 1:
+                if apart:
+                    options |= {"write_page_checksum": True, "write_page_index": rng.random() < 0.8, "row_group_size": 60}
+                    options |= {"data_page_version": "1.0"}
+                elif n > 1:
                     flat = [
                         f.name for f in table.schema if not f.type.num_fields and f.type not in (pa.bool_(), pa.null())
                     ]
@@ -413,11 +422,11 @@ def named_cases() -> dict[str, tuple[str | dict[str, str], list[Writer]]]:
     }
 
 
-def write(root: Path, seed: int, count: int) -> None:
+def write(root: Path, seed: int, count: int, *, apart: bool) -> None:
     cases = named_cases()
     for i in range(seed, seed + count):
         rng.seed(i)
-        cases[f"generated-{i}"] = {MODES[i % len(MODES)]: ""}, generated()
+        cases[f"generated-{i}"] = {MODES[i % len(MODES)]: ""}, generated(apart=apart)
     for name, (refusal, writers) in cases.items():
         for mode, words in (dict.fromkeys(MODES, refusal) if isinstance(refusal, str) else refusal).items():
             (folder := root / f"{name}.{mode}").mkdir()
@@ -616,7 +625,7 @@ def check(folder: Path) -> int:
 
 if __name__ == "__main__":
     if sys.argv[1] == "write":
-        write(Path(sys.argv[2]), int(sys.argv[3]), int(sys.argv[4]))
+        write(Path(sys.argv[2]), int(sys.argv[3]), int(sys.argv[4]), apart=sys.argv[5:] == ["apart"])
     else:
         readers, failures = [], []
         for case in sorted(Path(sys.argv[2]).iterdir()):

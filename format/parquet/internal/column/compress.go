@@ -18,6 +18,7 @@ import (
 // The options are constants that the library accepts, so making a coder cannot fail.
 var (
 	zstdEncoders, thoroughEncoders = newZstdEncoders(zstd.SpeedFastest), newZstdEncoders(zstd.SpeedBetterCompression)
+	usualEncoders, bestEncoders    = newZstdEncoders(zstd.SpeedDefault), newZstdEncoders(zstd.SpeedBestCompression)
 	zstdDecoders                   = sync.Pool{New: func() any {
 		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true))
 		return decoder
@@ -34,6 +35,15 @@ func newZstdEncoders(level zstd.EncoderLevel) *sync.Pool {
 		return encoder
 	}}
 }
+
+// encodersOfLevel takes a level as the zstd program counts them. The library has four.
+func encodersOfLevel(level int) *sync.Pool {
+	return [...]*sync.Pool{
+		zstd.SpeedFastest: zstdEncoders, zstd.SpeedDefault: usualEncoders, zstd.SpeedBetterCompression: thoroughEncoders, zstd.SpeedBestCompression: bestEncoders,
+	}[zstd.EncoderLevelFromZstd(level)]
+}
+
+func (p *Plan) dictionaryEncoders() *sync.Pool { return encodersOfLevel(max(p.Level, 1)) }
 
 // mayHold is false if packed certainly has fewer bytes than a large size, for which no room need then be made.
 func mayHold(codec footer.CompressionCodec, packed []byte, size int) bool {

@@ -30,6 +30,9 @@ func CheckPortable(chunk *footer.ColumnMetaData) error {
 }
 
 func (p *Plan) codec() footer.CompressionCodec {
+	if p.Codec != nil {
+		return *p.Codec
+	}
 	if codec := p.Inputs.usualCodec(); !p.Portable || isPortableCodec(codec) {
 		return codec
 	}

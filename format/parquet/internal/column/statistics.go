@@ -128,18 +128,39 @@ func prefixOf(text []byte) prefix {
 
 func (p prefix) below(q prefix) bool { return p.high < q.high || p.high == q.high && p.low < q.low }
 
-// boundNumbers sets least and most.
-func (s *statistics) boundNumbers(numbers []uint64) {
-	var bounds [2]uint64
+// textBounds refers to the least and the greatest of some texts, which saves copying each one that is so for a while.
+type textBounds struct {
+	least, most []byte
+	hasTexts    bool
+}
+
+func (b *textBounds) add(s *statistics, text []byte) {
+	switch {
+	case !b.hasTexts:
+		b.least, b.most, b.hasTexts = text, text, true
+	case s.compare(text, b.most) > 0:
+		b.most = text
+	case s.compare(text, b.least) < 0:
+		b.least = text
+	}
+}
+
+func (b *textBounds) addTo(s *statistics) {
+	if b.hasTexts {
+		s.addText(b.least)
+		s.addText(b.most)
+	}
+}
+
+func (s *statistics) boundsOfNumbers(numbers []uint64) [2]uint64 {
 	switch s.leaf.Order {
 	case Floating:
-		bounds = s.boundFloats(numbers)
+		return s.boundFloats(numbers)
 	case Signed:
-		bounds = boundIntegers[int64](numbers)
+		return boundIntegers[int64](numbers)
 	default:
-		bounds = boundIntegers[uint64](numbers)
+		return boundIntegers[uint64](numbers)
 	}
-	s.least, s.most = s.leaf.appendPlain(s.least[:0], bounds[:1]), s.leaf.appendPlain(s.most[:0], bounds[1:])
 }
 
 func boundIntegers[T int64 | uint64](numbers []uint64) [2]uint64 {
@@ -182,7 +203,8 @@ func (s *statistics) endPage(numbers []uint64, items, nulls int) {
 	if nulls == items {
 		s.least, s.most = s.least[:0], s.most[:0]
 	} else if s.usable && !s.leaf.HasTexts() {
-		s.boundNumbers(numbers)
+		bounds := s.boundsOfNumbers(numbers)
+		s.least, s.most = s.leaf.appendPlain(s.least[:0], bounds[:1]), s.leaf.appendPlain(s.most[:0], bounds[1:])
 	}
 	s.usable = s.usable && max(len(s.least), len(s.most)) <= maxBoundBytes
 	if s.usable {

@@ -39,6 +39,9 @@ type Plan struct {
 	DictionaryRoom int
 	// Portable keeps to the codecs and encodings that all of Iceberg's engines read.
 	Portable bool
+	// Codec, unless it is nil, takes the place of the inputs' compression. Level is Zstandard's, or 0 to choose by trials.
+	Codec *footer.CompressionCodec
+	Level int
 	// IsUTF8 says that the column's texts should be. The Writer clears it at one that is not.
 	IsUTF8 bool
 
@@ -301,6 +304,8 @@ func (w *Writer) store(header *footer.PageHeader, encoding footer.Encoding, page
 	var err error
 	if header.Type == footer.DataPage {
 		stored, err = w.compressPage(&w.plan.habit, w.plan.Inputs.bytesPerItem()*float64(w.items))
+	} else if metadata.Codec == footer.Zstd {
+		stored = compressZstd(w.plan.dictionaryEncoders(), &w.packed, page)
 	} else {
 		stored, err = compress(metadata.Codec, &w.packed, page)
 	}
@@ -325,6 +330,9 @@ func (w *Writer) store(header *footer.PageHeader, encoding footer.Encoding, page
 func (w *Writer) compressPage(h *habit, usual float64) ([]byte, error) {
 	if codec := w.chunk.Metadata.Codec; codec != footer.Zstd {
 		return compress(codec, &w.packed, w.page)
+	}
+	if w.plan.Level > 0 {
+		return compressZstd(encodersOfLevel(w.plan.Level), &w.packed, w.page), nil
 	}
 	return h.compress(&w.packed, w.page, w.records, usual), nil
 }

@@ -1,0 +1,97 @@
+package parquet
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	footer "github.com/parquet-go/parquet-go/format"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+const (
+	// A row group's bytes are known only once all its columns are written, so it is planned by an estimate, and files
+	// end between groups. With this many groups to a file, a file is within an eighth of its target if that is right.
+	groupsPerFile = 4
+	maxGroupBytes = 128 << 20
+	// A wide file's row groups are larger by this for each column, so that its footer stays a small part of it.
+	leastChunkBytes = 16 << 10
+)
+
+// A layout says how large a pass's row groups are, and how hard they are compressed.
+type layout struct {
+	// groupBytes is the size at which a row group ends. One of an input's is worth copying from leastCopied to mostCopied.
+	groupBytes, leastCopied, mostCopied int64
+	// level is the table's setting, or 0.
+	level byte
+}
+
+// layoutFor follows the table's settings. Without one, a lookup that reads a whole row group should read about as much of the
+// output as it did of the inputs, and no row group should be so small that its dictionaries and footer swell the file.
+func layoutFor(settings *tampv1.Layout, inputs []*input, columns int, targetBytes int64) layout {
+	useful := sizes.leastGroupBytes + int64(columns)*min(leastChunkBytes, sizes.leastGroupBytes/128)
+	l := layout{groupBytes: max(useful, bytesOfLookup(inputs)), leastCopied: useful / 2, mostCopied: maxGroupBytes}
+	if l.level = byte(settings.GetCompressionLevel()); !usesZstd(settings) {
+		l.level = 0
+	}
+	if size := int64(min(settings.GetBlockBytes(), maxGroupBytes)); size > 0 {
+		l.groupBytes, l.leastCopied, l.mostCopied = size, size/2, 2*size
+	}
+	var total int64
+	for _, in := range inputs {
+		total += in.bytes
+	}
+	if l.groupBytes = min(l.groupBytes, maxGroupBytes); total > targetBytes {
+		l.groupBytes, l.mostCopied = min(l.groupBytes, targetBytes/groupsPerFile), min(l.mostCopied, targetBytes/2)
+	}
+	l.leastCopied = min(l.leastCopied, l.groupBytes/2)
+	return l
+}
+
+func usesZstd(settings *tampv1.Layout) bool {
+	codec, isSet := codecs[settings.GetCompression()]
+	return !isSet || codec == footer.Zstd
+}
+
+var codecs = map[tampv1.Compression]footer.CompressionCodec{
+	tampv1.Compression_COMPRESSION_NONE: footer.Uncompressed, tampv1.Compression_COMPRESSION_SNAPPY: footer.Snappy, tampv1.Compression_COMPRESSION_ZSTD: footer.Zstd,
+}
+
+// compressAs tells a pass's columns the table's settings.
+func (p *pass) compressAs(settings *tampv1.Layout) {
+	codec, isSet := codecs[settings.GetCompression()]
+	for _, c := range p.columns {
+		if c.plan.Level = int(p.out.layout.level); isSet {
+			c.plan.Codec = &codec
+		}
+	}
+}
+
+// keeps reports whether an input's row group is as good as one that the pass would write.
+func (l layout) keeps(size, rows int64, level byte) bool {
+	return (size >= l.leastCopied || rows >= int64(sizes.groupRows)/4) && size <= l.mostCopied && (l.level == 0 || level == l.level)
+}
+
+// bytesOfLookup returns the most that a reader of one key takes from the inputs: a row group of each file whose range has it.
+func bytesOfLookup(inputs []*input) (most int64) {
+	type edge struct {
+		key    []byte
+		change int64
+	}
+	var edges []edge
+	for _, in := range inputs {
+		var largest int64
+		for i := range in.groups {
+			largest = max(largest, storedBytes(&in.groups[i]))
+		}
+		edges = append(edges, edge{in.declared.GetMinKey(), largest}, edge{in.declared.GetMaxKey(), -largest})
+	}
+	slices.SortFunc(edges, func(a, b edge) int { return cmp.Or(bytes.Compare(a.key, b.key), cmp.Compare(b.change, a.change)) })
+	var open int64
+	for _, e := range edges {
+		open += e.change
+		most = max(most, open)
+	}
+	return most
+}
