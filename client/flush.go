@@ -26,7 +26,18 @@ type FlushPart struct {
 // It is no transaction: each part has its own verdict, and one that fails holds up no other. Parts may be judged in any
 // order, so a producer should have one part for each table. The error joins those of the parts.
 // After [ErrUnknown], flush those parts again.
+//
+// In tables with packs, it first uploads the small files of each shard together, and sets their paths in the runs.
 func (c *Client) Flush(ctx context.Context, parts []FlushPart) error {
+	for i := range parts {
+		if parts[i].hasKept(c) {
+			return c.flushKept(ctx, parts)
+		}
+	}
+	return c.flushUploaded(ctx, parts)
+}
+
+func (c *Client) flushUploaded(ctx context.Context, parts []FlushPart) error {
 	type slot struct {
 		call
 		session *session

@@ -21,6 +21,15 @@ func (in *Ingest) NoteHash(path string, hash uint64) {
 	in.hashes.byPath[path] = hash
 }
 
+// alias gives a file's hash, if it has one, to the file's new path.
+func (h *fileHashes) alias(old, path string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if hash, noted := h.byPath[old]; noted {
+		h.byPath[path] = hash
+	}
+}
+
 type fileHashes struct {
 	mu     sync.Mutex
 	byPath map[string]uint64

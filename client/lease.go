@@ -32,6 +32,9 @@ type Lease struct {
 	ctx context.Context
 	end context.CancelCauseFunc
 
+	// kept is nil unless an ingest has kept files for a pack.
+	kept atomic.Pointer[keptFiles]
+
 	// These belong to the renewer.
 	older     *Lease
 	due       time.Duration
@@ -109,6 +112,7 @@ func (l *Lease) drop(cause error) bool {
 		return false
 	}
 	l.cause = cause
+	l.returnBudget()
 	if l.end != nil {
 		l.end(cause)
 	}

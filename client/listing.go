@@ -70,7 +70,7 @@ func (c *Client) pinFor(ctx context.Context, request *tampv1.ListFilesRequest) (
 		return &tampv1.PinRequest{Table: request.GetTable()}, nil
 	}
 	// The name may be another table's by now, or none's. A listing of next to no cells says which had it.
-	then, err := c.List(ctx, &tampv1.ListFilesRequest{Table: request.GetTable(), At: request.GetAt(), Unfinished: request.GetUnfinished(), MinWindow: new(int64(math.MaxInt64))})
+	then, err := c.List(ctx, &tampv1.ListFilesRequest{Table: request.GetTable(), At: request.GetAt(), Unfinished: request.GetUnfinished(), ReadsPacks: true, MinWindow: new(int64(math.MaxInt64))})
 	if err != nil || then.GetTable().GetFiles() == 0 {
 		return nil, err
 	}
@@ -104,7 +104,7 @@ func (c *Client) List(ctx context.Context, request *tampv1.ListFilesRequest) (*t
 	var whole *tampv1.Listing
 	err := c.retryListing(ctx, func(ctx context.Context, n *node, heard func()) error {
 		whole = nil
-		return receiveListing(ctx, n, request, heard, func(part *tampv1.Listing) error {
+		return receiveListing(ctx, n, c.withReadsPacks(request), heard, func(part *tampv1.Listing) error {
 			if whole == nil {
 				whole = part
 			} else {
@@ -128,7 +128,7 @@ func (c *Client) ListParts(ctx context.Context, request *tampv1.ListFilesRequest
 	visited := prefix{seed: maphash.MakeSeed()}
 	return c.retryListing(ctx, func(ctx context.Context, n *node, heard func()) error {
 		skipped := prefix{seed: visited.seed}
-		err := receiveListing(ctx, n, request, heard, func(part *tampv1.Listing) error {
+		err := receiveListing(ctx, n, c.withReadsPacks(request), heard, func(part *tampv1.Listing) error {
 			if first == nil {
 				first = new(identityOf(part))
 			} else {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	coretable "github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/manifest"
 	"github.com/quarrystone/tamp/internal/remote"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -53,6 +54,11 @@ func (c Cluster) Export(ctx context.Context, to io.Writer, o ExportOptions) (Exp
 	tables, err := conn.FindTables(ctx, o.Tables)
 	if err != nil {
 		return ExportReport{}, err
+	}
+	for _, t := range tables {
+		if refusal := coretable.JudgePacks(t.Spec, true); refusal != nil {
+			return ExportReport{}, fmt.Errorf("nothing was exported: %s", refusal.GetRefusal().GetReason())
+		}
 	}
 	if o.Unpaused {
 		return o.write(ctx, conn, tables, to)
@@ -153,6 +159,10 @@ func exportTable(ctx context.Context, conn *connection, name string, lent bool, 
 	listing, err := conn.List(ctx, &tampv1.ListFilesRequest{Table: name, Sequences: true, CopiesJoining: true})
 	if err != nil {
 		return nil, err
+	}
+	// They may have been turned on since the export began.
+	if refusal := coretable.JudgePacks(listing.GetTable().GetSpec(), true); refusal != nil {
+		return nil, errors.New(refusal.GetRefusal().GetReason())
 	}
 	if !lent {
 		if lent, err = mayHaveBorrowed(ctx, conn, listing); err != nil {

@@ -64,7 +64,7 @@ func (t *importing) checkSequencesGoOn(ctx context.Context, conn *connection) er
 	for _, s := range t.Sequences {
 		named[s.GetProducer()] = s.GetLast()
 	}
-	return conn.ListPatiently(ctx, &tampv1.ListFilesRequest{Table: t.Name, Unfinished: true, Sequences: true, CopiesJoining: true}, func(part *tampv1.Listing) error {
+	return conn.ListPatiently(ctx, &tampv1.ListFilesRequest{Table: t.Name, Unfinished: true, ReadsPacks: true, Sequences: true, CopiesJoining: true}, func(part *tampv1.Listing) error {
 		for _, s := range part.GetSequences() {
 			if named[s.GetProducer()] < s.GetLast() {
 				return t.otherManifest(fmt.Sprintf("names %q", s.GetProducer()))

@@ -110,6 +110,8 @@ func (c Cluster) ReplaceFiles(ctx context.Context, o ReplaceOptions) (ReplaceRep
 	switch {
 	case isSetApart:
 		return o.replace(ctx, conn, store, table.Spec, run, copies)
+	case slices.ContainsFunc(o.Copies, isOfPacked):
+		return o.replacePacked(ctx, conn, store, table, run)
 	case !slices.ContainsFunc(o.Copies, isShared):
 		if err := o.spareLent(ctx, conn, store, table, run); err != nil {
 			return ReplaceReport{}, err
@@ -127,7 +129,7 @@ func (o ReplaceOptions) replace(ctx context.Context, conn *connection, store wor
 		return ReplaceReport{}, err
 	}
 	defer ingest.Close()
-	task, files := worker.NewTask(ingest.Lease.Lease, store, ingest), make([]*tampv1.File, len(run.Files))
+	task, files := worker.NewTask(ingest.Lease.Lease, store, uploadingAtOnce{ingest}), make([]*tampv1.File, len(run.Files))
 	for i, old := range run.Files {
 		if files[i], err = rewrite(ctx, task, i, old, copies[old.Path]); err != nil {
 			return ReplaceReport{}, noSoundCopy(old, err)
@@ -161,7 +163,7 @@ func fileIn(run *tampv1.Run, path string) *tampv1.File {
 func findFile(ctx context.Context, conn *connection, table, path string) (*tampv1.Table, *tampv1.Run, error) {
 	ctx, cancel := conn.Bound(ctx)
 	defer cancel()
-	listing, err := conn.List(ctx, &tampv1.ListFilesRequest{Table: table})
+	listing, err := conn.List(ctx, &tampv1.ListFilesRequest{Table: table, ReadsPacks: true})
 	if err != nil {
 		return nil, nil, err
 	}

@@ -178,7 +178,7 @@ func (r *tableRestore) source() string {
 func (r *tableRestore) pin(ctx context.Context, table string) (*client.Snapshot, error) {
 	ctx, cancel := r.conn.Bound(ctx)
 	defer cancel()
-	return r.conn.Snapshot(ctx, &tampv1.ListFilesRequest{Table: table, At: r.source(), Unfinished: true, MinWindow: new(int64(math.MaxInt64))})
+	return r.conn.Snapshot(ctx, &tampv1.ListFilesRequest{Table: table, At: r.source(), Unfinished: true, ReadsPacks: true, MinWindow: new(int64(math.MaxInt64))})
 }
 
 func (r *tableRestore) load(ctx context.Context, table string) (*table.Image, error) {

@@ -98,7 +98,7 @@ func eachLiveRun(ctx context.Context, conn *connection, table string, visit func
 
 // eachLiveRunOf first shows the table as it is at that version.
 func eachLiveRunOf(ctx context.Context, conn *connection, tableName string, begin func(*tampv1.Table), visit func(*tampv1.Run) error) error {
-	return conn.ListPatiently(ctx, &tampv1.ListFilesRequest{Table: tableName, Unfinished: true}, func(part *tampv1.Listing) error {
+	return conn.ListPatiently(ctx, &tampv1.ListFilesRequest{Table: tableName, Unfinished: true, ReadsPacks: true}, func(part *tampv1.Listing) error {
 		if phase := catalog.PhaseOf(part.GetTable()); phase == table.PhaseRestoring {
 			return errors.New(phase.NoReads(tableName))
 		}

@@ -50,7 +50,7 @@ func capabilitiesOf(mergers map[string]Merger) (names []string) {
 		}
 	}
 	slices.Sort(names)
-	return slices.Compact(names)
+	return withPacks(slices.Compact(names), mergers)
 }
 
 // MergerFunc makes a function a [Merger].

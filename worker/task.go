@@ -9,7 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/quarrystone/tamp/internal/freshname"
 	"github.com/quarrystone/tamp/internal/packname"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -94,6 +93,7 @@ func (t *Task) ReaderAt(ctx context.Context, file *tampv1.File) *io.SectionReade
 // for the caller to complete. It fails if the body changes meanwhile.
 //
 // Commit the path that it returns. That differs from Path(name) if a first try got no answer in time.
+// In a table with packs, an ingest's small file is uploaded only by the ingest's commit, which then sets its path.
 func (t *Task) Upload(ctx context.Context, name string, body io.ReadSeeker, size int64) (*tampv1.File, error) {
 	summed := t.newSums()
 	steady, err := newSteadyBody(body, size, &summed)
@@ -114,7 +114,7 @@ func (t *Task) put(ctx context.Context, name string, body io.ReadSeeker, size in
 	if t.store == nil {
 		return nil, errNoStore
 	}
-	path, err := freshname.Put(ctx, t.store, t.Path(name), t.reportingProgress(body), size)
+	path, err := t.storeOrKeep(ctx, name, t.reportingProgress(body), size)
 	if _, own := errors.AsType[*ScratchError](err); own {
 		return nil, err
 	}

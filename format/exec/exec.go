@@ -57,6 +57,9 @@ func New(command []string, timeout time.Duration) (*Merger, error) {
 	return &Merger{command: command, timeout: timeout}, nil
 }
 
+// ReadsPacks implements [worker.PackReader]. The program gets each input as a file of its own.
+func (*Merger) ReadsPacks() {}
+
 // Transforming returns the merger as one that also gets the jobs which downsample tables of a format.
 func (m *Merger) Transforming(format string) worker.Capable { return transformer{m, format} }
 

@@ -63,7 +63,7 @@ func UploadRuns(ctx context.Context, c *client.Client, store worker.Store, inges
 // writerOf returns one that is ready to upload a file.
 func writerOf(ctx context.Context, c *client.Client, store worker.Store, ingest *client.Ingest, place Place, file io.ReaderAt, size int64) (*Writer, error) {
 	table, err := WithStoredColumns(ctx, store, ingest.Table, func() (*tampv1.Listing, error) {
-		return c.List(ctx, &tampv1.ListFilesRequest{Table: ingest.Table.GetName()})
+		return c.List(ctx, &tampv1.ListFilesRequest{Table: ingest.Table.GetName(), ReadsPacks: true})
 	})
 	if err != nil {
 		return nil, err

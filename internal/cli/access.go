@@ -17,7 +17,7 @@ type accessFlags struct {
 
 // dialNodes is the one place where a command makes a client. The logger may be nil.
 func (f accessFlags) dialNodes(nodes addresses, logger *slog.Logger) (cl *client.Client, err error) {
-	config := client.Config{Addresses: nodes, Logger: logger, Capabilities: []string{parquet.TiedCells}}
+	config := client.Config{Addresses: nodes, Logger: logger, Capabilities: []string{parquet.TiedCells}, ReadsPacks: true}
 	switch {
 	case f.Credential != "":
 		if config.Credential, err = client.LoadCredential(f.Credential, f.CA); err != nil {

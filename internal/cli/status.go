@@ -153,6 +153,9 @@ func printTotals(g *grid, s *tampv1.ClusterStatus) {
 	if n := s.Totals.GetTablesDeletingRows(); n > 0 {
 		g.row("Deletions", fmt.Sprintf(`open in %s; "tamp table list" says which`, words.Plural(n, "table")))
 	}
+	if s.Totals.GetPacks() > 0 {
+		g.row("Packs", describePacks(s.Totals))
+	}
 	printBackupAge(g, s)
 	printParent(g, s)
 	printEarlierUploads(g, s.Totals)

@@ -123,6 +123,7 @@ func printTable(out *console, t *tampv1.Table, settings *tampv1.Settings, asJSON
 	g.row("retention", describeRetention(t.Retention))
 	showJoining(g, t.Joining)
 	showDownsampling(g, t)
+	showPacks(g, t.Spec)
 	g.row("fan-in", policy.GetFanIn())
 	g.row("weight", max(1, policy.GetWeight()))
 	g.row("full-run-size", byteSize(policy.GetFullRunBytes()))

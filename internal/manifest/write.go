@@ -60,6 +60,9 @@ func (w *Writer) TableOfBackup(table *tampv1.Table, sequences []*tampv1.Sequence
 func (w *Writer) table(table *tampv1.Table, sequences []*tampv1.Sequence, lent *bool, pause bool) error {
 	spec := proto.CloneOf(table.GetSpec())
 	spec.Iceberg = nil // A published table takes no import.
+	if spec.Packs == tampv1.Packs_PACKS_ENDING {
+		spec.Packs = tampv1.Packs_PACKS_ON // Only such a table imports packed files.
+	}
 	name, err := spec.GetName(), w.write(&Line{Spec: spec, Borrowed: lent})
 	if r := proto.CloneOf(table.GetRetention()); r != nil {
 		r.Paused = r.Paused || pause

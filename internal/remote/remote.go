@@ -71,7 +71,7 @@ func (c *Cluster) WithStoredColumns(ctx context.Context, store worker.Store, spe
 	return parquet.WithStoredColumns(ctx, store, spec, func() (*tampv1.Listing, error) {
 		ctx, cancel := c.Bound(ctx)
 		defer cancel()
-		return c.List(ctx, &tampv1.ListFilesRequest{Table: spec.Name, Unfinished: true})
+		return c.List(ctx, &tampv1.ListFilesRequest{Table: spec.Name, Unfinished: true, ReadsPacks: true})
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/fileset"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/packname"
 	"github.com/quarrystone/tamp/s3store"
 )
 
@@ -41,7 +42,8 @@ func (v *Vault) Survey(ctx context.Context, in Info) (*Survey, error) {
 	}
 	err := v.store.WalkAfter(ctx, v.root+"/", "", func(object s3store.Entry) {
 		live.Tick(object.Path, uint64(object.Bytes))
-		if _, ours := rules.ParsePath(v.root, object.Path); ours && !known.Has(object.Path, 0) {
+		_, isPack := packname.ParsePath(v.root, object.Path)
+		if _, ours := rules.ParsePath(v.root, object.Path); (ours || isPack) && !known.Has(object.Path, 0) {
 			s.Unknown = append(s.Unknown, object)
 		}
 	})
@@ -59,6 +61,9 @@ func (v *Vault) Survey(ctx context.Context, in Info) (*Survey, error) {
 func (s *Survey) add(c *catalog.Catalog, known *fileset.Set) {
 	for t := range c.TablesAfter(0) {
 		for path := range t.Image().Known {
+			if in, packed := packname.Locate(path); packed {
+				path = in.Object
+			}
 			known.Add(path, 0)
 		}
 		if info := t.Info(); !t.Dropped() {

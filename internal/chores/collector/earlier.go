@@ -54,6 +54,15 @@ func (c *earlierUploads) step(ctx context.Context) (time.Duration, error) {
 			return 0, err
 		}
 	}
+	if pass.Removes {
+		err = c.removeEarlierPacks(ctx, store)
+	}
+	if err == nil {
+		err = c.countEarlierPacks(ctx, nil, left)
+	}
+	if err != nil {
+		return 0, err
+	}
 	pass.Counted.Uploads = left
 	_, err = c.shard.Log(ctx, shard, &wire.Command{Op: &wire.Command_Earlier{Earlier: pass.Counted}})
 	return idleRest, err
@@ -62,6 +71,7 @@ func (c *earlierUploads) step(ctx context.Context) (time.Duration, error) {
 // seenOf spares the tables that an engine loaded before this epoch, since its load may name files of a lost commit.
 func (c *earlierUploads) seenOf(root string, deleting bool) *Seen {
 	seen := NewSeen(root)
+	seen.packFate = collect.PackIsEarlierUpload
 	seen.sweep = func(cat *catalog.Catalog, tables []catalog.TableID) *collect.Sweep {
 		isSpared := func(id catalog.TableID) bool { return deleting && cat.HasEditionFrom(id, c.beganMs) }
 		return collect.NewSweep(cat.SweepEarlier(slices.DeleteFunc(slices.Clone(tables), isSpared), deleting))
@@ -91,5 +101,8 @@ func (c *collector) countOrphans(ctx context.Context, seen *Seen, total *tampv1.
 	for _, path := range sweep.Orphans(seen.paths) {
 		total.Objects, total.Bytes = total.Objects+1, total.Bytes+uint64(seen.sizes[path])
 	}
-	return nil
+	if len(seen.packs) == 0 {
+		return nil
+	}
+	return c.countEarlierPacks(ctx, seen.packs, total)
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/core/fileset"
+	"github.com/quarrystone/tamp/internal/packname"
 	"github.com/quarrystone/tamp/s3store"
 )
 
@@ -101,7 +102,7 @@ func (r *rollCall) confirmCrowds(ctx context.Context, files iter.Seq2[string, ui
 func (r *rollCall) joinsCrowd(file string, bytes uint64) bool {
 	folder, _ := path.Split(file)
 	c := r.crowds[folder]
-	if c == nil {
+	if c == nil || packname.IsPacked(file) { // Its folder's listing would not show a packed file.
 		return false
 	}
 	r.files.Add(file, bytes)

@@ -46,13 +46,13 @@ func (s *Seen) onlyTable() (only catalog.TableID, alone bool) {
 	for table := range s.tables {
 		only = table
 	}
-	return only, len(s.tables) == 1
+	return only, len(s.tables) == 1 && len(s.packs) == 0
 }
 
 // emptied returns an empty set that is judged in the same way.
 func (s *Seen) emptied() *Seen {
 	empty := NewSeen(s.root)
-	empty.sweep = s.sweep
+	empty.sweep, empty.packFate = s.sweep, s.packFate
 	return empty
 }
 

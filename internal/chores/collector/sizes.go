@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/packname"
 	"github.com/quarrystone/tamp/s3store"
 )
 
@@ -44,6 +45,9 @@ func Missing(ctx context.Context, env chores.Env, store Lister, sizes map[string
 // Sizes returns the size of each of these objects that the store has. Where they lie together, it takes a request
 // for each thousand. An object that no listing shows is asked for by name, since a store can serve one that it does not list.
 func Sizes(ctx context.Context, env chores.Env, store Lister, paths []string) (map[string]int64, error) {
+	if slices.ContainsFunc(paths, packname.IsPacked) {
+		return sizesOfFiles(paths, func(objects []string) (map[string]int64, error) { return Sizes(ctx, env, store, objects) })
+	}
 	byFolder := map[string][]string{}
 	for _, file := range paths {
 		folder, _ := path.Split(file)

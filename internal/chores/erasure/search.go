@@ -21,6 +21,7 @@ import (
 var places = []func(*search, context.Context) (found string, _ error){
 	(*search).chains,
 	(*search).uploads,
+	(*search).packs,
 	(*search).imports,
 	// This comes last. If the bucket has never had versioning by now, all that the others missed is really gone.
 	func(s *search, ctx context.Context) (string, error) { return s.store.KeepsDeleted(ctx) },

@@ -18,6 +18,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/collector"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/freshname"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -303,7 +304,7 @@ func (l *list) salvage(ctx context.Context, in *wire.Ingest) error {
 	return Refusal(fmt.Sprintf("table %q does not take the copy of an ingest: %v %s", l.did.Table, verdict.GetKind(), verdict.GetReason()))
 }
 
-// copyUploads gives an ingest's files the same names under a lease's prefix.
+// copyUploads gives an ingest's files the same names under a lease's prefix. A packed file becomes an object of its own.
 func (l *list) copyUploads(ctx context.Context, in *wire.Ingest, begun *wire.Outcome) error {
 	lease := begun.GetLease()
 	store, err := l.Open(lease.GetStore())
@@ -317,7 +318,7 @@ func (l *list) copyUploads(ctx context.Context, in *wire.Ingest, begun *wire.Out
 	sizes := maps.Collect(catalog.EachUpload(in))
 	names := slices.Sorted(maps.Keys(sizes))
 	return l.each(ctx, len(names), parallelCopies, func(ctx context.Context, i int) error {
-		return store.Copy(freshname.Renaming(ctx), catalog.PathOf(begun.GetRoot(), in, names[i]), catalog.PathOf(begun.GetRoot(), to, names[i]), int64(sizes[names[i]]))
+		return store.Copy(freshname.Renaming(ctx), catalog.PathOf(begun.GetRoot(), in, names[i]), catalog.PathOf(begun.GetRoot(), to, rules.PlainName(names[i])), int64(sizes[names[i]]))
 	})
 }
 

@@ -63,6 +63,9 @@ func (c *Catalog) createTable(spec *tampv1.TableSpec, importName string) *wire.O
 		}
 	}
 	spec.SafeDefaults = c.startsSafe(spec, importName)
+	if refusal := table.JudgePacks(spec, false); refusal != nil {
+		return refusal
+	}
 	t := c.Table(spec.GetName())
 	switch {
 	case t != nil && !proto.Equal(t.state.Spec, t.asCreated(spec)):
@@ -76,6 +79,7 @@ func (c *Catalog) createTable(spec *tampv1.TableSpec, importName string) *wire.O
 		c.lastTable++
 		t = c.addTable(c.tableID(c.lastTable), withDownsamplingPaused(spec))
 		c.indexDownsampling(t)
+		c.indexPacks(t)
 		if importName != "" {
 			t.state.Importing, t.state.ImportName = true, importName
 		}
@@ -177,6 +181,7 @@ func (c *Catalog) reincarnate(req *wire.Reincarnate) *wire.Outcome {
 	c.changeEachTable(func(t *Table) {
 		t.state.Incarnation = req.GetIncarnation()
 		t.state.DeletingPaused = !t.state.Dropped || c.pausesDropped(t)
+		c.indexPacks(t)
 		c.pauseAgeing(t)
 		t.state.Revision++
 	})

@@ -22,7 +22,7 @@ func init() {
 		check: rules.CheckAlter, table: (*tampv1.AlterTableRequest).GetTable, needsAs: (*Catalog).needsOfAlter, work: (*Catalog).workOfAlter,
 		applyAs: (*Catalog).alterTable,
 		level: func(req *tampv1.AlterTableRequest) uint32 {
-			if req.GetSafeDefaults() || policyNeedsLevel5(req.GetPolicy()) || req.GetIceberg() != nil && req.Iceberg.BlindAppends != nil {
+			if req.GetSafeDefaults() || req.Packs != nil || policyNeedsLevel5(req.GetPolicy()) || req.GetIceberg() != nil && req.Iceberg.BlindAppends != nil {
 				return wire.Level5
 			}
 			if req.GetDropFoundNothing() {
@@ -53,7 +53,7 @@ func (c *Catalog) alterTable(cmd *wire.Command, req *tampv1.AlterTableRequest) *
 		return &wire.Outcome{Table: t.Info(), TotalsLag: t.Tidying()}
 	}
 	spec := table.OverlayMessage(t.state.Spec, &tampv1.TableSpec{Policy: req.GetPolicy(), FormatOptions: req.GetFormatOptions(), Schema: req.GetSchema(), SafeDefaults: req.GetSafeDefaults()})
-	spec.Iceberg = t.state.Published(req.GetIceberg(), c.Level())
+	spec.Iceberg, spec.Packs = t.state.Published(req.GetIceberg(), c.Level()), t.state.PacksAfter(req.Packs)
 	spec = c.downsampledAs(t, spec, req.GetDownsampling())
 	if req.GetRestored() {
 		spec.Restoring = ""
@@ -83,7 +83,7 @@ func (c *Catalog) alterTable(cmd *wire.Command, req *tampv1.AlterTableRequest) *
 	if exported && t.Phase() == table.PhaseExported && (req.GetDrop() != nil || req.GetRemove() != nil || t.state.ShortenedBy(req.GetRetention())) {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%s", t.state.NoWrites())
 	}
-	if refusal := cmp.Or(t.state.JudgeOptions(spec.GetFormatOptions()), t.judgeTies(spec, req), t.state.JudgeJoining(spec, req), t.state.JudgeDownsampling(spec, req), t.state.JudgeMisfit(cmd.GetMisfit())); refusal != nil {
+	if refusal := cmp.Or(table.JudgePacks(spec, exported), t.state.JudgeOptions(spec.GetFormatOptions()), t.judgeTies(spec, req), t.state.JudgeJoining(spec, req), t.state.JudgeDownsampling(spec, req), t.state.JudgeMisfit(cmd.GetMisfit())); refusal != nil {
 		return refusal
 	}
 	routine := t.state.OnlyMovesCutoff(req)
@@ -119,6 +119,7 @@ func (c *Catalog) alterTable(cmd *wire.Command, req *tampv1.AlterTableRequest) *
 	c.noteOptions(t, spec.GetFormatOptions(), extended)
 	needed, downsampling := t.state.CachedSpec.Capabilities, t.state.Spec.GetDownsampling()
 	c.noteStrictAppends(t, spec)
+	packsThrough := t.state.PacksThrough()
 	t.state.SetSpec(spec)
 	c.noteNeeds(t, needed)
 	if req.GetDownsampling() != nil {
@@ -136,6 +137,7 @@ func (c *Catalog) alterTable(cmd *wire.Command, req *tampv1.AlterTableRequest) *
 	}
 	t.state.WasHandedOver = t.state.WasHandedOver || t.state.Exported && !exported && !t.state.Borrowed && c.Level() >= wire.Level4
 	t.state.MergingPaused, t.state.DeletingPaused, t.state.Exported = mergingPaused, deletingPaused, exported
+	c.notePacks(t, packsThrough)
 	if req.Exported != nil && !exported {
 		c.endOldExport(t)
 	}

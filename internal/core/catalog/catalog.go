@@ -104,6 +104,7 @@ type Catalog struct {
 	downsampling   btree.Set[TableID]           // Tables with an age of downsampling.
 	joiningTables  btree.Set[TableID]           // Tables with steps that join windows.
 	tidying        btree.Set[TableID]           // Tables with marks.
+	packTables     packTables
 	tidyPaused     tidyPause
 	tidyBudget     int // What is left of it in the entry being applied.
 	slabPool       runstore.Pool
@@ -245,6 +246,7 @@ func (c *Catalog) Describe(s *tampv1.ShardStatus) {
 	c.describeBackups(s)
 	c.describeSalvage(s)
 	c.describeUnreadable(s)
+	c.describePacks(s)
 	if c.isClone() {
 		s.ClonedFrom = c.Parents()[0]
 	}

@@ -59,6 +59,7 @@ func (c *Catalog) cloneTable(old *Table) (err error) {
 	t, image := c.addTable(c.tableID(c.lastTable), withDownsamplingPaused(old.state.Spec)), old.Image()
 	c.name(t)
 	c.indexDownsampling(t)
+	c.indexPacks(t)
 	c.setJoining(t, table.WithJoiningPaused(old.state.Joining))
 	c.raiseSequences(t, slices.Collect(image.Producers))
 	changed := old.state.ChangedElsewhere

@@ -20,7 +20,7 @@ func (c *Catalog) commit(owner uint64, result *wire.Result) *wire.Outcome {
 		return cmp.Or(c.answerTo(earlier, result), answer)
 	case l.kind == wire.LeaseKind_LEASE_KIND_PIN:
 		return invalid("a pin has nothing to commit")
-	case result.Rare.GetFault() != "":
+	case result.Rare.GetFault() != "" && !c.isPacked(result):
 		return invalid("%s", result.Rare.GetFault())
 	case result.Rare.GetUnchanged() && !l.job.mayKeepInputs(result):
 		return invalid("only a job that deletes rows can leave its inputs unchanged, and it then has no outputs and no drops")
@@ -30,6 +30,11 @@ func (c *Catalog) commit(owner uint64, result *wire.Result) *wire.Outcome {
 	from := Origin{Incarnation: c.Incarnation(), Counter: l.counter}
 	if in := (table.Folder{Root: result.Root, TableID: result.Table}); in.TableID != 0 && in != l.table.state.Folder {
 		return invalid("the paths start with %q, and not with the lease's prefix, %q", in.Path(from, ""), l.table.state.Path(from, ""))
+	}
+	if c.isPacked(result) {
+		if answer := c.judgePacked(l, result, from); answer != nil {
+			return answer
+		}
 	}
 	var fault *wire.Outcome
 	isJob := l.job != nil

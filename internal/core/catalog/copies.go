@@ -183,9 +183,12 @@ func (c *Catalog) Remains(id TableID, nowMs int64) *tampv1.TableCopy {
 			drop.LastHold = t.state.NewestKeepingBackup()
 		}
 		remains.KeptBy, remains.ErasedUnixMs = c.keeperUntil(t, drop, nowMs)
-		if remains.KeptBy != "" {
-			remains.KeptBy += ", for a dropped table that had these rows"
-		}
+	}
+	if t := c.peek(id); t != nil && t.state.Dropped && remains.KeptBy == "" {
+		remains.KeptBy = c.holderAmongPacks(t.state.PacksThrough()).what
+	}
+	if remains.KeptBy != "" {
+		remains.KeptBy += ", for a dropped table that had these rows"
 	}
 	return remains
 }

@@ -64,7 +64,7 @@ func (c *Catalog) pauseDeletions(t *Table, paused bool) {
 func copyOfDeletion(d *wire.SavedDeletion) *wire.SavedDeletion {
 	return &wire.SavedDeletion{
 		Shown: table.CloneMessage(d.Shown), Filter: d.Filter, Left: d.Left, Version: d.Version, LastJob: d.LastJob,
-		LastHold: d.LastHold, LastMark: d.LastMark, LastGarbage: d.LastGarbage, Sweeps: d.Sweeps, Ordered: d.Ordered, Erasure: d.Erasure,
+		LastHold: d.LastHold, LastMark: d.LastMark, LastGarbage: d.LastGarbage, Sweeps: d.Sweeps, Ordered: d.Ordered, Erasure: d.Erasure, PacksThrough: d.PacksThrough,
 	}
 }
 

@@ -22,7 +22,7 @@ func init() {
 		check: rules.CheckCreateTable, grows: true, apply: (*Catalog).createUnlessDropped,
 		table: func(req *tampv1.CreateTableRequest) string { return req.GetSpec().GetName() },
 		level: func(req *tampv1.CreateTableRequest) uint32 {
-			if published := req.GetSpec().GetIceberg(); req.GetSpec().GetSafeDefaults() || published.GetBlindAppends() || published.GetCreation() != nil ||
+			if published := req.GetSpec().GetIceberg(); req.GetSpec().GetSafeDefaults() || published.GetBlindAppends() || published.GetCreation() != nil || table.MayListPacked(req.GetSpec()) ||
 				policyNeedsLevel5(req.GetSpec().GetPolicy()) {
 				return wire.Level5
 			}
@@ -116,7 +116,9 @@ func (c *Catalog) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
 	c.dropCells(t, &tampv1.Cells{})
 	c.raiseVersion(t)
 	t.history.wake()
+	packsThrough := t.state.PacksThrough()
 	t.state.Dropped = true
+	c.notePacks(t, packsThrough)
 	c.endDeletionsOfDropped(t)
 	c.epoch++
 	t.state.ProducerMap, t.state.ProducerSum, t.state.SummarySum = table.NewProducers(), 0, 0
@@ -156,7 +158,9 @@ func (c *Catalog) forgetSpentTables() {
 		}
 		c.spent.Delete(next)
 		t := c.table(TableID(next.ID))
-		c.touch(t)
+		if c.touch(t); c.putsOffForgetting(t) {
+			continue
+		}
 		c.noteForgottenCopy(t)
 		c.removeTable(t)
 		c.forgottenTable = max(c.forgottenTable, t.state.TableID)
@@ -169,6 +173,7 @@ func (c *Catalog) removeTable(t *Table) {
 	c.tablesInOrder.Delete(t.state.TableID)
 	c.images.Delete(t.state.TableID)
 	c.hadDeletions.Delete(t.state.TableID)
+	c.packTables.remove(t.state.TableID)
 	c.shelves.set(t.state.TableID, "", false)
 }
 

@@ -26,6 +26,7 @@ var holdersOfRows = []func(c *Catalog, t *Table, d *wire.SavedDeletion, nowMs in
 	(*Catalog).heldByCategories,
 	(*Catalog).heldByBucket,
 	(*Catalog).heldByFiles,
+	(*Catalog).heldByPacks,
 	(*Catalog).heldByChain,
 	(*Catalog).heldInStore,
 }
@@ -205,6 +206,7 @@ func (c *Catalog) keeperOf(t *Table, d *wire.SavedDeletion, nowMs int64) (keeper
 
 // noteKeepers follows the end of a deletion.
 func (c *Catalog) noteKeepers(t *Table, d *wire.SavedDeletion) {
+	d.PacksThrough = c.packsThroughNow(t)
 	if d.LastGarbage = t.state.Garbage.Last(); t.Tidying() {
 		d.LastMark = uint64(t.state.RunList.Marks[len(t.state.RunList.Marks)-1].Through)
 	}
@@ -225,6 +227,7 @@ func (c *Catalog) reviveKeepers(t *Table, hadEnded []*wire.SavedDeletion, moved 
 		ended[i] = d
 		if j := table.IndexOfRequest(hadEnded, d.Shown.Request); j >= 0 && hadEnded[j].Shown.State == d.Shown.State && !moved {
 			d.LastGarbage, d.LastMark, d.LastHold = hadEnded[j].LastGarbage, 0, hadEnded[j].LastHold
+			d.PacksThrough = hadEnded[j].PacksThrough
 		} else {
 			c.noteKeepers(t, d)
 			d.Erasure = nil

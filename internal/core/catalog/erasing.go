@@ -8,6 +8,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/garbage"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/table"
+	"github.com/quarrystone/tamp/internal/packname"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -44,7 +45,7 @@ func (c *Catalog) ErasureWork(t *Table) ErasureWork {
 		case c.heldByFiles(t, d, 0).holds() || hadOrderedCategories(t, d):
 		case d.Erasure == nil:
 			work.ToPurge = append(work.ToPurge, d.Shown.Request)
-		case !c.heldByChain(t, d, 0).holds():
+		case !c.heldByChain(t, d, 0).holds() && !c.heldByPacks(t, d, 0).holds():
 			work.ToSearch = append(work.ToSearch, d)
 		}
 	}
@@ -80,6 +81,8 @@ func (c *Catalog) noteImportedFolder(t *Table, runs []*tampv1.Run) {
 type Inventory struct {
 	// Uploads is the folder of the table's uploads in this incarnation. Those of earlier ones are counted: see earlier.go.
 	Uploads string
+	// Packs starts the paths of the shard's packs in this incarnation.
+	Packs string
 	// Imports has the folders in which the table's imported files, or copies of them, were. "" is the whole bucket.
 	Imports []string
 
@@ -95,7 +98,7 @@ func (c *Catalog) Inventory(id TableID) *Inventory {
 	if t == nil {
 		return nil
 	}
-	inventory := &Inventory{Uploads: c.TableFolder(id), image: t.Image(), open: c.openTokens()}
+	inventory := &Inventory{Uploads: c.TableFolder(id), Packs: packname.Prefix(t.state.Root, c.Incarnation(), c.shard), image: t.Image(), open: c.openTokens()}
 	if t.state.ImportedRuns == 0 {
 		return inventory
 	}

@@ -133,6 +133,7 @@ func (c *Catalog) collected(req *wire.Collected) *wire.Outcome {
 	before := t.state.Garbage.Totals()
 	req = &wire.Collected{Through: min(req.GetThrough(), c.deletableThrough(t)), Hold: req.GetHold(), Freed: req.GetFreed(), Mended: req.GetMended()}
 	t.state.Garbage.Collect(req, func(r garbage.Record) {
+		c.forgetPacked(t, r)
 		if t.state.ImportedRuns > 0 && !t.state.Borrowed {
 			c.keepUnneeded(t, r)
 		}

@@ -57,13 +57,16 @@ func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
 			outcome.Table.ImportedRuns, outcome.Table.Borrowed = t.state.ImportedRuns, t.state.Borrowed || t.state.ImportedRuns > 0 && c.mayHaveBorrowed(t)
 		}
 	}
-	joining := t.state.JoiningAfterImport(req)
+	joining, borrows := t.state.JoiningAfterImport(req), rules.Borrows(req)
 	if refusal := table.JudgeFit(t.state.Spec, joining); refusal != nil {
 		return refusal
 	}
 	for i, run := range req.GetRuns() {
 		if err := rules.CheckOutsideRoot(c.Settings().GetRoot(), run); err != nil {
 			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, "%v", err)
+		}
+		if refusal := c.refusePackedImport(t, run, borrows); refusal != nil {
+			return refusal
 		}
 		shared := c.withoutTries(t.state.TableID, run)
 		for j, f := range run.GetFiles() {

@@ -74,6 +74,7 @@ func (c *Catalog) commitIngest(l *lease, req *wire.Result, from Origin, original
 	c.advanceProducer(t, req)
 	c.dropReplaced(t, req, from)
 	c.addRuns(t, req.Runs, from)
+	c.countPacked(l, req, from)
 	c.noteGuarded(t, req)
 	if req.Rare.GetReplace() != nil {
 		if t.NewestWins() {

@@ -24,6 +24,7 @@ func (c *Catalog) resumeDropped(req *tampv1.AlterTableRequest) *wire.Outcome {
 	// The revision stays, so that a repeat succeeds too. Each recovery raises it, so that a very late one does not.
 	c.touch(t)
 	t.state.DeletingPaused = false
+	c.indexPacks(t)
 	c.suspects.Insert(t.state.TableID)
 	c.unblockGarbage(t)
 	return &wire.Outcome{Table: t.Info()}

@@ -135,6 +135,7 @@ func (c *Catalog) revive(old *Table, forgotImports bool) {
 	t.state.WasHandedOver = now.WasHandedOver || old.state.WasHandedOver
 	// Readers may have cached something by either.
 	t.state.Version, t.state.Revision = max(now.Version, old.state.Version)+1, max(now.Revision, old.state.Revision)+1
+	c.notePacks(t, now.PacksThrough())
 	c.reviveKeepers(t, now.Deletions.GetEnded(), len(successors) > 0)
 	c.noteRevived(t, now.Dropped)
 	c.noteAbandoned(t, &now)

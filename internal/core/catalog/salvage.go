@@ -313,6 +313,7 @@ func (c *Catalog) commitCopy(owner uint64, t *Table, in *wire.Ingest, token wire
 		return c.endLate(l, "the table was replaced, or the cluster restarted, while the files were copied")
 	}
 	result := resultOfLost(in)
+	result.Runs = withPlainNames(result.Runs)
 	if fault := c.commitIngest(l, result, Origin{Incarnation: c.Incarnation(), Counter: l.counter}, in); fault != nil {
 		return fault
 	}

@@ -36,6 +36,7 @@ func (c *Catalog) TakeSuspects() []TableID {
 // Unknown returns the paths that a table neither uses nor will ever collect, and the uncommitted uploads too if it is asked.
 // The function may run on any goroutine.
 func (c *Catalog) Unknown(table TableID, paths []string, uncommitted bool) func() []string {
+	paths = c.withoutKnownPacks(paths)
 	image, root, incarnation, issued := c.imageOf(table), c.Settings().GetRoot(), c.Incarnation(), c.sweptTokens()
 	if image == nil {
 		return func() []string { return paths }

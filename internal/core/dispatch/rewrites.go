@@ -18,7 +18,11 @@ import (
 // that lacks their capability finds nothing else there, the table is set aside and offered under that capability's name.
 
 // rewriteJobs gives each kind of rewrite its kind of job.
-var rewriteJobs = [...]jobKind{wire.RewriteKind_REWRITE_KIND_DELETE: deletesRows, wire.RewriteKind_REWRITE_KIND_FOLD: foldsRows}
+var rewriteJobs = [...]jobKind{
+	wire.RewriteKind_REWRITE_KIND_DELETE: deletesRows, wire.RewriteKind_REWRITE_KIND_FOLD: foldsRows,
+	// Every worker of a table with packs can copy a file out of one, so that is a plain job.
+	wire.RewriteKind_REWRITE_KIND_UNPACK: 0,
+}
 
 func kindOfRewrite(j *catalog.Job) jobKind { return rewriteJobs[j.RewriteKind()] }
 

@@ -110,7 +110,7 @@ func ParsePath(root, path string) (ObjectName, bool) {
 	id, _ := strconv.ParseUint(table, 10, 64)
 	n.Table = wire.TableID(id)
 	n.Counter, _ = strconv.ParseUint(counter, 10, 64)
-	return n, n.Counter != 0 && validName(name) && Folder{root, n.Table}.Path(runstore.Origin{Incarnation: n.Incarnation, Counter: n.Counter}, n.Name) == path
+	return n, n.Counter != 0 && (validName(name) || validPackedName(name)) && Folder{root, n.Table}.Path(runstore.Origin{Incarnation: n.Incarnation, Counter: n.Counter}, n.Name) == path
 }
 
 // ShardOfTableID returns the shard that issued a table id.

@@ -118,7 +118,7 @@ func (p *Packer) Pack(req *tampv1.CommitRequest) string {
 		Token: wire.TokenOf(req.GetToken()), Producer: req.GetProducer(), Sequence: req.GetSequence(), InputsHash: req.GetInputsHash(),
 		Drops: wire.Drops{Overwritten: d.GetOverwritten(), Tombstones: d.GetTombstones(), Deleted: d.GetDeleted(), Folded: d.GetFolded(), Digest: d.GetDigest(), ColumnDigest: d.GetColumnDigest()},
 	}
-	prefix, err := checkOutputs(req.GetRuns(), &r)
+	prefix, packed, err := checkOutputs(req.GetRuns(), &r)
 	if err != nil {
 		r.Rare = &wire.RareResult{Fault: err.Error()}
 		return string(wire.AppendResult(nil, &r))
@@ -126,6 +126,10 @@ func (p *Packer) Pack(req *tampv1.CommitRequest) string {
 	if req.GetReplaces() != "" || req.GetReplace() != nil || req.GetUnchanged() || len(req.GetDeclare()) > 0 || req.ReadVersion != nil {
 		r.Rare = &wire.RareResult{Replaces: req.GetReplaces(), Rebuild: req.GetRebuild(), Replace: req.GetReplace(), Unchanged: req.GetUnchanged(), Columns: newColumnsOf(req.GetDeclare())}
 		r.Rare.ReadVersion = req.ReadVersion
+	}
+	if packed {
+		r.Rare = cmp.Or(r.Rare, &wire.RareResult{})
+		r.Rare.Packed, r.Rare.Fault = true, FaultOfPacked
 	}
 	// These hold a result of one file, so nothing is allocated for it.
 	var runsSpace, packedSpace [512]byte
@@ -153,9 +157,10 @@ func CellOf(run *tampv1.Run) runstore.Cell {
 }
 
 // checkOutputs checks what attempts and ingests have in common, and returns the prefix of their paths.
-// It sets the result's root and table.
-func checkOutputs(runs []*tampv1.Run, r *wire.Result) (prefix string, err error) {
+// It sets the result's root and table, and reports whether any file is packed.
+func checkOutputs(runs []*tampv1.Run, r *wire.Result) (prefix string, packed bool, err error) {
 	paths := make([]string, 0, 16)
+	var ranges packedRanges
 	for _, run := range runs {
 		files := run.GetFiles()
 		for i, f := range files {
@@ -167,24 +172,32 @@ func checkOutputs(runs []*tampv1.Run, r *wire.Result) (prefix string, err error)
 			name, ok := strings.CutPrefix(f.GetPath(), prefix)
 			switch {
 			case !ok || prefix == "":
-				return "", fmt.Errorf("%q does not start with the lease's prefix", f.GetPath())
-			case !validName(name):
-				return "", fmt.Errorf("%q: the name after the prefix must be 1 to %d letters, digits, '.', '_' or '-'",
+				return "", false, fmt.Errorf("%q does not start with the lease's prefix", f.GetPath())
+			case validName(name):
+				paths = append(paths, f.GetPath())
+			case validPackedName(name):
+				// A salvage gives it its plain name, so that must be free too.
+				plain, err := ranges.add(f, name)
+				if err != nil {
+					return "", false, err
+				}
+				paths = append(paths, prefix+plain)
+			default:
+				return "", false, fmt.Errorf("%q: the name after the prefix must be 1 to %d letters, digits, '.', '_' or '-'",
 					f.GetPath(), maxFileNameBytes)
 			}
 			if err := checkInRun(files, i); err != nil {
-				return "", err
+				return "", false, err
 			}
-			paths = append(paths, f.GetPath())
 		}
 	}
 	slices.Sort(paths)
 	for i := 1; i < len(paths); i++ {
 		if paths[i] == paths[i-1] {
-			return "", fmt.Errorf("%q is given twice", paths[i])
+			return "", false, fmt.Errorf("%q is given twice", paths[i])
 		}
 	}
-	return prefix, nil
+	return prefix, len(ranges) > 0, ranges.checkDistinct()
 }
 
 // prefixOf returns as much of a path as could be a token's prefix, or "", and the folder that it would be in.

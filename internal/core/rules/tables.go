@@ -12,15 +12,13 @@ import (
 // CheckTableName reports why a table cannot have this name.
 func CheckTableName(name string) error { return checkName("the table's name", name) }
 
-var errNoPacks = errors.New("this release cannot give a table packs")
-
 // CheckSpec reports why no table could have a spec.
 func CheckSpec(spec *tampv1.TableSpec) error {
 	if _, known := tampv1.MergeRule_name[int32(spec.GetMergeRule())]; !known {
 		return fmt.Errorf("merge rule %d is unknown", spec.GetMergeRule())
 	}
-	if spec.GetPacks() != tampv1.Packs_PACKS_OFF {
-		return errNoPacks
+	if _, known := tampv1.Packs_name[int32(spec.GetPacks())]; !known {
+		return fmt.Errorf("the state of packs %d is unknown", spec.GetPacks())
 	}
 	return cmp.Or(CheckTableName(spec.GetName()), checkName("the format", spec.GetFormat()),
 		CheckSchemaSize(spec), checkPolicy(spec.GetPolicy()), checkIceberg(spec.GetIceberg()), CheckDownsampling(spec.GetDownsampling()),
@@ -56,9 +54,6 @@ func CheckCreateTable(req *tampv1.CreateTableRequest) error {
 
 // CheckAlter checks an alteration of a table.
 func CheckAlter(req *tampv1.AlterTableRequest) error {
-	if req.Packs != nil {
-		return errNoPacks
-	}
 	if removesRows(req) && req.GetId() == 0 {
 		return errors.New("a request that removes rows needs the table's id and revision, so that a delayed retry cannot remove later ones")
 	}

@@ -18,7 +18,7 @@ type Capabilities struct {
 
 // CapabilitiesOf is the one place that says what a table needs. Where several rules apply it names the latest, so a capability
 // includes the earlier ones of its format. It is part of how entries are applied: a released level's answers may not change.
-var CapabilitiesOf = needsOfParquet
+var CapabilitiesOf = needsOfTable
 
 // WorkKind is that of the table's spec.
 func (t *State) WorkKind() string {

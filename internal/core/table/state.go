@@ -63,6 +63,8 @@ type State struct {
 	UnretainedWindowSeconds uint64
 	// The version of the last change that makes earlier reads stale. See catalog/guarded.go.
 	GuardedVersion runstore.Version
+	// The shard's last counter when the table was last changed while it took packed files. See PacksThrough.
+	PacksEndedAt uint64
 }
 
 // CachedSpec repeats what every commit needs of a table's spec, which is two pointers away.

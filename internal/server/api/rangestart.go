@@ -23,7 +23,7 @@ func (s *Service) checkRangeStart(ctx context.Context, tableName string, cells *
 	}
 	// Another node is asked for a listing of next to no keys.
 	filter := &tampv1.ListFilesRequest{
-		Table: tableName, Partition: cells.Partition, MinWindow: cells.MinWindow, MaxWindow: cells.MaxWindow, MaxKey: []byte{0}, FiltersRows: true, Unfinished: true,
+		Table: tableName, Partition: cells.Partition, MinWindow: cells.MinWindow, MaxWindow: cells.MaxWindow, MaxKey: []byte{0}, FiltersRows: true, Unfinished: true, ReadsPacks: true,
 	}
 	var doubt string
 	err := read[tampv1.Listing]{

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/packname"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
@@ -66,7 +67,7 @@ func (s *Service) findStrays(ctx context.Context, settings *tampv1.Settings, fil
 	return strays, nil
 }
 
-// earlierObjects lists those of a file's table, in the folder of every incarnation, that have a lower token.
+// earlierObjects lists those of a file's table, in the folder of every incarnation, that have a lower token, and any such packs of its shard.
 func earlierObjects(ctx context.Context, store *s3store.Store, root string, file rules.ObjectName) (paths []string, _ error) {
 	for after := ""; ; {
 		page, err := store.List(ctx, root+"/", after)
@@ -83,6 +84,13 @@ func earlierObjects(ctx context.Context, store *s3store.Store, root string, file
 				paths = append(paths, e.Path)
 			}
 		})
+		if err == nil {
+			err = store.Walk(ctx, fmt.Sprintf("%s/%s/packs/%d-", root, folder, rules.ShardOfTableID(file.Table)), func(e s3store.Entry) {
+				if pack, ok := packname.ParsePath(root, e.Path); ok && pack.First < file.Counter {
+					paths = append(paths, e.Path)
+				}
+			})
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -141,6 +141,8 @@ func (s sink) leader(shard *tampv1.ShardStatus, replicas int) {
 	s.gauge("quarantined_runs", "Runs that are set aside for a bad file.", float64(shard.QuarantinedRuns))
 	s.gauge("open_leases", "Attempts, ingests and pins.", float64(shard.OpenLeases))
 	s.gauge("garbage_files", "Replaced files that are not yet deleted.", float64(shard.GarbageFiles))
+	s.gauge("packs", "Packs of which a file has committed.", float64(shard.Packs))
+	s.gauge("emptied_packs", "Packs that have no file left in any table, and are not yet deleted.", float64(shard.EmptiedPacks))
 	s.gauge("garbage_overdue_seconds", "How long the oldest garbage has been past its delete delay.", float64(shard.GarbageOverdueMs)/1000)
 	s.gauge("garbage_lag_seconds", "How far deleting is behind: the time past its delay of the oldest garbage that no pin or pause keeps.", float64(shard.GarbageLagMs)/1000)
 	s.gauge("held_files", "Replaced files that are kept because their outputs are missing, or the store refuses to delete them.", float64(shard.HeldFiles))

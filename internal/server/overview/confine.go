@@ -29,7 +29,7 @@ func Confine(node *tampv1.NodeStatus, prefix string) {
 		if shard.Chain.GetLeftFor() != "" {
 			shard.Chain.LeftFor = withheld
 		}
-		for _, text := range []*string{&shard.Throttled, &shard.BackupFailure} {
+		for _, text := range []*string{&shard.Throttled, &shard.BackupFailure, &shard.PacksKeptBy} {
 			if *text != "" {
 				*text = withheld
 			}

@@ -154,6 +154,7 @@ func Sum(shards []*tampv1.ShardStatus) *tampv1.ShardStatus {
 	sum := total.ProtoReflect()
 	for _, shard := range shards {
 		total.GarbageLagMs = max(total.GarbageLagMs, shard.GetGarbageLagMs())
+		total.PacksKeptBy = cmp.Or(total.PacksKeptBy, shard.GetPacksKeptBy())
 		total.DeepestCellRuns = max(total.DeepestCellRuns, shard.GetDeepestCellRuns())
 		for f, v := range shard.ProtoReflect().Range {
 			switch {

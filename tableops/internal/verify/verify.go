@@ -27,6 +27,7 @@ import (
 	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/internal/core/fileset"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/packname"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 	"github.com/quarrystone/tamp/worker"
@@ -124,7 +125,7 @@ func (v *verifier) table(ctx context.Context, name string) error {
 	askCtx, cancel := context.WithTimeout(ctx, v.Timeout)
 	defer cancel()
 	// This is for the pin, and lists next to nothing.
-	snapshot, err := v.Client.Snapshot(askCtx, &tampv1.ListFilesRequest{Table: name, Unfinished: true, Partition: new(""), MinWindow: new(int64(math.MaxInt64))})
+	snapshot, err := v.Client.Snapshot(askCtx, &tampv1.ListFilesRequest{Table: name, Unfinished: true, ReadsPacks: true, Partition: new(""), MinWindow: new(int64(math.MaxInt64))})
 	if err != nil {
 		return err
 	}
@@ -171,7 +172,7 @@ func (v *verifier) list(ctx context.Context, name string, files *spool, wanted f
 	for err = client.ErrListingBroken; errors.Is(err, client.ErrListingBroken); {
 		files.close()
 		*files = spool{}
-		err = v.Client.ListParts(ctx, &tampv1.ListFilesRequest{Table: name, Unfinished: true}, func(part *tampv1.Listing) error {
+		err = v.Client.ListParts(ctx, &tampv1.ListFilesRequest{Table: name, Unfinished: true, ReadsPacks: true}, func(part *tampv1.Listing) error {
 			silence.Reset(v.Timeout)
 			table = cmp.Or(part.GetTable(), table)
 			for _, run := range part.GetRuns() {
@@ -242,8 +243,8 @@ func (v *verifier) search(ctx context.Context, table, prefix string, sift func(s
 			// Some stores list a folder as an empty object.
 			after = max(e.Path, skipTo)
 			if !known && !strings.HasSuffix(e.Path, "/") {
-				name, _ := rules.ParsePath(v.Root, e.Path)
-				others[uint64(name.Table)] = append(others[uint64(name.Table)], e.Path)
+				id := v.judgeOf(e.Path)
+				others[id] = append(others[id], e.Path)
 				weight += 1 + len(e.Path)/usualPathBytes
 			}
 		}
@@ -299,6 +300,9 @@ func (v *verifier) checkSizes(ctx context.Context, table string, files *spool) (
 	findings := map[string]Finding{}
 	return findings, v.checkEach(ctx, files, findings, func(ctx context.Context, f *tampv1.File) (*Finding, error) {
 		p := f.GetPath()
+		if in, packed := packname.Locate(p); packed {
+			return v.checkPacked(ctx, table, f, in)
+		}
 		size, err := v.readSize(ctx, f)
 		switch {
 		case errors.Is(err, fs.ErrNotExist):

@@ -19,6 +19,9 @@ const (
 // Judge refuses a listing that its caller would misread. In a table without the safe defaults it lets a range pass that only
 // may start inside a window, and returns the doubt. No call that removes rows may go on with a doubt.
 func Judge(im *table.Image, filter *tampv1.ListFilesRequest) (doubt string, _ error) {
+	if table.MayListPacked(im.Spec()) && !filter.GetReadsPacks() {
+		return "", errors.New(`the table has packs, so a file may be a range of an object, and this program has not said that it reads those: upgrade it, or have it set "reads_packs"`)
+	}
 	if filter.GetSequences() && !filter.GetCopiesJoining() && im.Spec().GetDownsampling() != nil {
 		return "", errors.New("the table is downsampled, and a copy of it by this program would not know which rows are folded: upgrade it")
 	}

@@ -1,0 +1,115 @@
+package catalog
+
+import (
+	"fmt"
+
+	"github.com/tidwall/btree"
+
+	"github.com/quarrystone/tamp/internal/core/table"
+	"github.com/quarrystone/tamp/internal/packname"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+)
+
+// This file has how a table begins and ends its packs. An operator turns them on, and later asks for their end. The table then takes
+// no more packed files, and a rewrite copies out the live ones. Only when none is left does the table again serve programs that
+// cannot read ranges. Its old rows may stay in shared packs for longer, so it remembers the shard's last token at that time.
+
+// packTables indexes the tables that have to do with packs. It is derived.
+type packTables struct {
+	listing btree.Set[TableID] // Those that may list packed files.
+	// Those in which deleting is paused, and their PacksThrough, unless that is 0.
+	paused btree.Map[TableID, uint64]
+}
+
+func init() {
+	rewriteKinds[wire.RewriteKind_REWRITE_KIND_UNPACK] = &rewriteKind{
+		capability: table.PacksCapability,
+		admits:     func(t *Table, _ Cell) bool { return table.MayListPacked(t.state.Spec) },
+		inPlace:    func(*Table) bool { return true },
+		terms:      func(*Merge) uint64 { return 0 },
+		wanted: func(*Merge) func(Position, *File) bool {
+			return func(_ Position, f *File) bool { return table.IsPacked(f) }
+		},
+		describe: func(*Job) *tampv1.Rewrite { return nil },
+		stamp:    func(*Job, []File) {},
+	}
+}
+
+// PackingAfter yields the tables with higher ids that may list packed files, by rising id.
+func (c *Catalog) PackingAfter(id TableID) func(yield func(*Table) bool) {
+	return c.tablesOf(&c.packTables.listing, id)
+}
+
+// VersionAndRevision costs less than Info.
+func (t *Table) VersionAndRevision() (version, revision uint64) {
+	return uint64(t.state.Version), t.state.Revision
+}
+
+func packIndexesOf(t *Table) (lists bool, pausedThrough uint64) {
+	return table.MayListPacked(t.state.Spec) && !t.state.Dropped, t.state.PacksThrough() * table.FlagBits(t.state.DeletingPaused)
+}
+
+// indexPacks follows each change to a table's packs, to its pause of deleting, or to its being dropped.
+func (c *Catalog) indexPacks(t *Table) {
+	c.packTables.remove(t.state.TableID)
+	lists, pausedThrough := packIndexesOf(t)
+	if lists {
+		c.packTables.listing.Insert(t.state.TableID)
+	}
+	if pausedThrough != 0 {
+		c.packTables.paused.Set(t.state.TableID, pausedThrough)
+	}
+}
+
+func (p *packTables) remove(id TableID) {
+	p.listing.Delete(id)
+	p.paused.Delete(id)
+}
+
+func (c *Catalog) checkPackTables() error {
+	for t := range c.TablesAfter(0) {
+		lists, pausedThrough := packIndexesOf(t)
+		if indexed, _ := c.packTables.paused.Get(t.state.TableID); indexed != pausedThrough || lists != c.packTables.listing.Contains(t.state.TableID) {
+			return fmt.Errorf("table %d is wrongly indexed", t.state.TableID)
+		}
+	}
+	return nil
+}
+
+// notePacks follows a change to a table, given its PacksThrough from before.
+func (c *Catalog) notePacks(t *Table, before uint64) {
+	t.state.PacksEndedAt = max(t.state.PacksEndedAt, min(before, c.lastCounter))
+	c.indexPacks(t)
+}
+
+// endPacks takes the leader's word that a table listed no packed file at a revision. While packs are ending, only a rewind can
+// give the table another, and that raises the revision.
+func (c *Catalog) endPacks(id TableID, revision uint64) {
+	t := c.table(id)
+	if t == nil || t.state.Dropped || t.state.Revision != revision || t.state.Spec.GetPacks() != tampv1.Packs_PACKS_ENDING {
+		return
+	}
+	c.touch(t)
+	spec, needed := table.CloneMessage(t.state.Spec), t.state.CachedSpec.Capabilities
+	spec.Packs = tampv1.Packs_PACKS_OFF
+	t.state.SetSpec(spec)
+	c.epoch++
+	c.noteNeeds(t, needed)
+	c.indexPacks(t)
+}
+
+// refusePackedImport lets a packed file in only as a loan to a table whose readers and workers read ranges.
+// Its pack has other tables' files too, so this cluster could never release it.
+func (c *Catalog) refusePackedImport(t *Table, run *tampv1.Run, borrows bool) *wire.Outcome {
+	if c.Level() < wire.Level5 || borrows && (t.state.TakesPacked() || t.state.TableID == 0) {
+		return nil
+	}
+	for _, f := range run.GetFiles() {
+		if packname.IsPacked(f.GetPath()) {
+			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
+				"%q is a range of a pack, so it can only be borrowed, as from the export of a backup, and only by a table that has packs", f.GetPath())
+		}
+	}
+	return nil
+}
