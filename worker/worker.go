@@ -190,6 +190,9 @@ func (w *worker) attempt(lease *client.Lease) (result Result, err error) {
 	if err == nil {
 		err = checkOutputs(lease, result.Files)
 	}
+	if err == nil {
+		err = task.settleOwnUploads(lease.Context(), result.Files)
+	}
 	return result, err
 }
 
