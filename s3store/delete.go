@@ -134,10 +134,12 @@ func (s *Store) deleteTogether(ctx context.Context, paths []string, pending map[
 		delete(pending, deleted.Key)
 	}
 	err = errors.New("the server's answer left the object out")
+	passed := 0
 	for _, kept := range result.Error {
 		refusal := &s3Error{Code: kept.Code, Message: "the server kept it"}
 		if passing(refusal, false) {
-			err = refusal
+			passed++
+			err, refusal.partOfBatch = refusal, min(float64(passed)/float64(len(paths)), 1)
 			continue
 		}
 		if kept.Code != noSuchKey && pending[kept.Key] {

@@ -29,12 +29,12 @@ const (
 	deletes
 )
 
-// At throttling a lane's rate is cut to a share, but not below a least rate, and it grows in each calm window.
-// Deletes are cut harder, since nobody waits for them, and the writers that they would crowd out are other processes.
-var habits = [...]struct{ cut, growth, leastRate float64 }{
-	reads:   {0.8, 1.03, 10},
-	writes:  {0.8, 1.03, 10},
-	deletes: {0.6, 1.03, 25},
+// At an excess of refusals a lane's rate is cut to a share, but not below a least rate, and it grows in each calm window.
+// Deletes are cut sooner and harder, since nobody waits for them, and the writers that they would crowd out are other processes.
+var habits = [...]struct{ excess, cut, growth, leastRate float64 }{
+	reads:   {5, 0.8, 1.03, 10},
+	writes:  {5, 0.8, 1.03, 10},
+	deletes: {1.5, 0.6, 1.03, 25},
 }
 
 // pacers has one for each folder that was lately used. Nothing says which keys share a limit, so a
@@ -71,7 +71,7 @@ func (ps *pacers) find(l lane, folder string) *pacer {
 	return ps.byFolder[key]
 }
 
-// A pacer spaces requests out after the store has throttled some. Backing off one call at a time is
+// A pacer spaces requests out after the store has throttled too many. Backing off one call at a time is
 // not enough: new calls would go on arriving at the old rate, and the unlucky ones would starve.
 type pacer struct {
 	lane lane
@@ -82,8 +82,10 @@ type pacer struct {
 	// least is the latest caller's floor on it.
 	least float64
 	// next is the earliest time for another request.
-	next               time.Time
+	next time.Time
+	// throttledAt is when the refusals last called for a cut.
 	throttledAt, cutAt time.Time
+	refusals           refusalMeter
 	// sent counts the keys since windowStart. lastRate is the rate of the window before.
 	windowStart time.Time
 	sent        int
@@ -137,6 +139,7 @@ func (p *pacer) advance(now time.Time) {
 	switch calm := now.Sub(p.throttledAt); {
 	case calm > paceMemory:
 		p.rate = 0
+		p.refusals.forgetCuts()
 	case calm > paceWindow:
 		// The longer the calm, the likelier it is that others have stopped, or that the limit has risen.
 		p.rate *= math.Pow(habits[p.lane].growth, max(calm.Seconds(), 1))
@@ -161,14 +164,17 @@ func (p *pacer) batchKeys() int {
 	return int(min(math.Ceil(p.rate*batchTime.Seconds()), PageSize))
 }
 
-// slowDown records that the store throttled a request, which had begun to wait at the given time.
-func (p *pacer) slowDown(asked time.Time) {
+// noteAnswer takes the answer to a request that had begun to wait at the given time. refused is the part of it, from 0 to 1,
+// that the store throttled.
+func (p *pacer) noteAnswer(asked time.Time, refused float64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	now := time.Now()
-	p.throttledAt = now
 	// A request that was given its turn before the last cut says nothing of the present rate.
-	if !asked.After(p.cutAt) || now.Sub(p.cutAt) < paceWindow {
+	if !asked.After(p.cutAt) || p.refusals.add(refused) < habits[p.lane].excess || refused == 0 {
+		return
+	}
+	now := time.Now()
+	if p.throttledAt = now; now.Sub(p.cutAt) < paceWindow {
 		return
 	}
 	// While requests queue here, they leave at the allowed rate. Otherwise they leave as they come.
@@ -176,5 +182,12 @@ func (p *pacer) slowDown(asked time.Time) {
 	if p.rate > 0 && (p.rate < actual || p.next.After(now)) {
 		actual = p.rate
 	}
-	p.rate, p.cutAt = max(p.least, habits[p.lane].leastRate, habits[p.lane].cut*actual), now
+	least := max(p.least, habits[p.lane].leastRate)
+	p.rate, p.cutAt = max(least, habits[p.lane].cut*actual), now
+	// Deletes give way to other processes' writes, so their own cuts are not meant to end the refusals.
+	if undoTo := p.refusals.noteCut(actual, p.rate, p.rate == least); p.lane == deletes {
+		p.refusals.forgetCuts()
+	} else {
+		p.rate = max(p.rate, undoTo)
+	}
 }
