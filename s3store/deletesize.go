@@ -17,7 +17,7 @@ const (
 	shortBatchesAtOnce = 128
 )
 
-// A batchSizer learns how many keys a server can delete in one request. Some servers take each key of a batch in turn:
+// A batchSizer learns how many keys a server can delete, or list, in one request. Some servers take each key of a batch in turn:
 // SeaweedFS on several machines needs a few round trips for each. A whole page then outlasts the request's time limit,
 // and would do so again at every retry, so that nothing was ever reported as deleted.
 type batchSizer struct {

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"time"
 
 	"github.com/quarrystone/tamp/internal/packname"
 )
@@ -102,8 +103,18 @@ func (s *Store) List(ctx context.Context, prefix, after string) ([]Entry, error)
 	// Each has a time limit and retries of its own.
 	var entries []Entry
 	for {
-		query.Set("max-keys", strconv.Itoa(PageSize-len(entries)))
-		page, err := getDocument[listing](ctx, s, call{verb: "listing", path: prefix}, query)
+		var page listing
+		err := s.do(ctx, call{verb: "listing", path: prefix}, func(ctx context.Context) error {
+			began, keys := time.Now(), min(PageSize-len(entries), s.pageSizer.keys())
+			query.Set("max-keys", strconv.Itoa(keys))
+			page = listing{}
+			err := s.getInto(ctx, &page, query)
+			// A quick answer with few keys says nothing of a full page.
+			if took := time.Since(began); took > s.timeout/batchShareOfTimeout || len(page.Contents) == keys {
+				s.pageSizer.observe(keys, took, s.timeout)
+			}
+			return err
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -142,9 +153,14 @@ func (s *Store) unescape(encoding, key string) (string, error) {
 func getDocument[T any](ctx context.Context, s *Store, c call, query url.Values) (document *T, err error) {
 	err = s.do(ctx, c, func(ctx context.Context) error {
 		document = new(T)
-		return s.send(ctx, request{method: http.MethodGet, query: query}, func(answer *http.Response) error { return readDocument(answer, document) })
+		return s.getInto(ctx, document, query)
 	})
 	return document, err
+}
+
+// getInto makes one try at a question of the bucket.
+func (s *Store) getInto(ctx context.Context, document any, query url.Values) error {
+	return s.send(ctx, request{method: http.MethodGet, query: query}, func(answer *http.Response) error { return readDocument(answer, document) })
 }
 
 // Walk visits every object under prefix, in order.

@@ -262,6 +262,25 @@ func TestAListingGoesOnThroughEmptyPagesAndFailures(t *testing.T) {
 	}
 }
 
+// SeaweedFS opens a folder for each table. Time is virtual.
+func TestAListingAsksForFewerKeysIfAPageTakesTooLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := openInProcess(t, func(w http.ResponseWriter, r *http.Request) {
+			at, _ := strconv.Atoi(r.URL.Query().Get("continuation-token"))
+			keys, _ := strconv.Atoi(r.URL.Query().Get("max-keys"))
+			sleep(r.Context(), time.Duration(keys)*50*time.Millisecond)
+			fmt.Fprintf(w, "<R><IsTruncated>true</IsTruncated><NextContinuationToken>%d</NextContinuationToken>", at+keys)
+			for i := range keys {
+				fmt.Fprintf(w, "<Contents><Key>%04d</Key></Contents>", at+i)
+			}
+			fmt.Fprint(w, "</R>")
+		})
+		if page, err := s.List(t.Context(), "", ""); err != nil || len(page) != PageSize || page[PageSize-1].Path != "0999" {
+			t.Errorf("listed %d: %v", len(page), err)
+		}
+	})
+}
+
 func TestAWebPageIsNoEmptyListing(t *testing.T) {
 	s := through(t, nil, func(w http.ResponseWriter, _ *http.Request, _ http.Handler) { fmt.Fprint(w, "<html>Welcome</html>") })
 	_, err := s.List(t.Context(), "", "")
