@@ -35,7 +35,8 @@ type StoredBlock struct {
 
 // A BlockReader lets a merge copy the blocks that no other input reaches. Its methods are called only between blocks.
 type BlockReader interface {
-	Reader
+	// BatchReader's batches never span blocks.
+	BatchReader
 	// PeekBlock describes the block that Next would begin, or returns nil at the end. The result lasts until the next call.
 	PeekBlock() (*Block, error)
 	// StoredBlock reads that block, and compares it with its checksum. The bytes last until the reader's next call.
@@ -47,8 +48,8 @@ type BlockReader interface {
 // A BlockWriter describes each of its blocks for a [BlockReader], and takes the blocks of one.
 type BlockWriter interface {
 	Writer
-	// AddHashed is Add for a row whose [Row.Hash] is known.
-	AddHashed(row *Row, hash uint64) error
+	// AddRows is Add for some rows whose digests and shared prefixes are known.
+	AddRows(rows []*Entry) error
 	// AddBlock appends a block, or declines one that does not suit the file. Its rows are then added one by one.
 	AddBlock(block *Block, stored StoredBlock) (added bool, err error)
 }
@@ -57,29 +58,33 @@ type BlockWriter interface {
 //
 // It goes by the other runs' next keys, and not by their blocks' ranges. A file's late rows all sort into its first block,
 // whose range so spans every older file, though each of those rows reaches just one of their blocks.
-func (m *merge) copyOrDecode(tree *tournament) (copied bool, err error) {
-	c := tree.winner()
+func (m *merge) copyOrDecode(tree *tournament) error {
+	c, copied := tree.winner(), false
 	if m.rule.Fate(tree.repeats(), false) == merging.Kept && tree.othersFollow(c.block.Last) && c.laterFilesFollow(c.block.Last) &&
 		m.ledger.MayCopy(c.block, &c.deleted) {
 		stored, err := storedBlock(c.blocks)
 		if err != nil {
-			return false, c.in.blame(err)
+			return c.in.blame(err)
 		}
 		if copied, err = m.copyTo.addBlock(c.block, stored); err != nil {
-			return false, err
+			return err
 		}
 	}
 	if !copied {
 		if err := c.decodeBlock(); err != nil {
-			return false, c.in.blame(err)
+			return c.in.blame(err)
 		}
-		return false, nil
+		return nil
 	}
 	if err := c.passBlock(); err != nil {
-		return false, c.in.blame(err)
+		return c.in.blame(err)
 	}
 	tree.rebase()
-	return true, nil
+	if err := c.next(); err != nil {
+		return err
+	}
+	tree.replay()
+	return nil
 }
 
 func storedBlock(from BlockReader) (_ StoredBlock, err error) {
@@ -91,15 +96,20 @@ func (c *cursor) laterFilesFollow(key []byte) bool {
 	return len(c.files) == 0 || bytes.Compare(c.files[0].MinKey, key) > 0
 }
 
-// decodeBlock reads the row for which the block's first key has stood in.
+// decodeBlock reads the rows for which the block's first key has stood in.
 func (c *cursor) decodeBlock() (err error) {
 	defer survive(&err)
-	c.leftInBlock, c.block = c.block.Rows-1, nil
-	if err := c.reader.Next(&c.row); err != nil {
+	c.leftInBlock, c.block = c.block.Rows, nil
+	c.holdKey(c.lastKey)
+	if err := c.readBatch(); err != nil {
 		return fmt.Errorf("reading row %d: %w", c.rows+1, err)
 	}
-	if !bytes.Equal(c.row.Key, c.lastKey) {
-		return fmt.Errorf("row %d does not have the key that its block's description gives", c.rows+1)
+	if len(c.ahead) == 0 || !bytes.Equal(c.ahead[0].Key, c.lastKey) {
+		return errWrongDescription
+	}
+	c.ahead[0].follows = false
+	if err := c.checkOrder(1); err != nil {
+		return err
 	}
 	return c.count()
 }
@@ -112,7 +122,7 @@ func (c *cursor) passBlock() (err error) {
 		return fmt.Errorf("the block at row %d ends with a key that is out of order or too long", c.rows+1)
 	}
 	c.block, c.rows, c.digest = nil, c.rows+block.Rows, c.digest+block.Digest
-	c.setLastKey(block.Last, 0)
+	c.holdKey(block.Last)
 	if merging.SpotCheck() {
 		return checkBlock(c.reader, block)
 	}

@@ -413,8 +413,11 @@ func (c misdescribingCodec) NewWriter(file io.Writer) (format.Writer, error) {
 	return misdescribingWriter{w.(format.BlockWriter)}, err
 }
 
-func (w misdescribingWriter) AddHashed(row *format.Row, hash uint64) error {
-	return w.BlockWriter.AddHashed(&format.Row{Key: row.Key, Value: make([]byte, len(row.Value))}, hash)
+func (w misdescribingWriter) AddRows(rows []*format.Entry) error {
+	for _, row := range rows {
+		row.Value = make([]byte, len(row.Value))
+	}
+	return w.BlockWriter.AddRows(rows)
 }
 
 func TestNoFlippedByteOfACopiedFileIsPassedOn(t *testing.T) {

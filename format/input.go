@@ -27,25 +27,28 @@ type cursor struct {
 	*source
 	// files are those not yet opened.
 	files []*tampv1.File
-	// row is the current one, unless done.
-	row  Row
-	hash uint64
-	done bool
+	// ahead has the current row and the rest of its batch, unless done.
+	ahead []Entry
+	batch *Batch
+	done  bool
 
 	in           *object
-	reader       Reader
+	reader       BatchReader
+	summer       Summer
 	rows, digest uint64
 	// shared is set if the file reaches beyond the job's slice, and partial if only some of its bytes are read.
 	// Its totals then cannot be checked here.
 	shared, partial bool
+	// pastSlice is set once a row of the file was beyond the slice.
+	pastSlice bool
 	// blocks is the same reader, if its blocks may be copied. block is set while the cursor stands before one, whose first key
 	// then stands in for the row. Otherwise leftInBlock rows come before the next.
 	blocks      BlockReader
 	block       *Block
 	leftInBlock uint64
-	// lastKey is a copy of the current row's key, once started, with keyPadding to spare.
-	lastKey []byte
-	started bool
+	// lastKey is the current row's key, once started, with keyPadding to spare. It is in the batch, or else in heldKey.
+	lastKey, heldKey []byte
+	started          bool
 	// code has the run's previous row as its base.
 	code code
 	// deleted has the keys that the job takes out of this run.
@@ -102,7 +105,15 @@ func (c *cursor) seeksIn(file *tampv1.File) bool {
 	return seeks && !c.keys.covers(file)
 }
 
+// step moves to the batch's next row, which must be there.
+func (c *cursor) step() {
+	c.ahead = c.ahead[1:]
+	c.lastKey, c.code = c.ahead[0].Key, c.ahead[0].code
+}
+
+// next moves to the first row of the next batch, or to the next block. The rows of the last batch do not outlast it.
 func (c *cursor) next() error {
+	c.holdKey(c.lastKey)
 	for {
 		if c.in == nil {
 			if err := c.fetch(); err != nil || c.done {
@@ -135,7 +146,7 @@ func (c *cursor) next() error {
 	}
 }
 
-// read moves to the file's next row or block.
+// read moves to the file's next batch or block.
 func (c *cursor) read() (more bool, err error) {
 	defer survive(&err)
 	if c.reader == nil {
@@ -143,7 +154,10 @@ func (c *cursor) read() (more bool, err error) {
 			return false, err
 		}
 	}
-	for {
+	for c.ahead = nil; len(c.ahead) == 0; {
+		if c.pastSlice {
+			return false, c.checkEnd()
+		}
 		if c.blocks != nil && c.leftInBlock == 0 {
 			block, err := c.blocks.PeekBlock()
 			switch {
@@ -152,66 +166,109 @@ func (c *cursor) read() (more bool, err error) {
 			case block == nil || c.shared && c.ledger.Slice.Beyond(block.First):
 				return false, c.checkEnd()
 			case !c.shared || c.rows > 0 || !c.ledger.Slice.Below(block.First):
-				c.block = block
-				return true, c.moveTo(block.First, true)
+				c.block, c.ahead = block, append(c.batch.Rows[:0], Entry{Row: Row{Key: block.First, Older: true}})
+				c.ahead[0].Key = append(slices.Grow(c.batch.Bytes[:0], len(block.First)+keyPadding), block.First...)
+				return true, c.begin()
 			}
 			c.leftInBlock = block.Rows
 		}
-		if err := c.reader.Next(&c.row); err == io.EOF { //nolint:errorlint // An EOF that is wrapped means a file cut short.
+		if err := c.readBatch(); err == io.EOF { //nolint:errorlint // An EOF that is wrapped means a file cut short.
 			return false, c.checkEnd()
 		} else if err != nil {
 			return false, err
 		}
-		c.leftInBlock--
-		if c.shared && c.ledger.Slice.Beyond(c.row.Key) {
-			return false, c.checkEnd()
-		}
-		if !c.shared || c.rows > 0 || !c.ledger.Slice.Below(c.row.Key) {
-			if err := c.moveTo(c.row.Key, c.row.Older); err != nil {
-				return false, err
-			}
-			return true, c.count()
-		}
 	}
+	if err := c.begin(); err != nil {
+		return false, err
+	}
+	return true, c.count()
 }
 
-// moveTo checks the next row's key, and makes it the cursor's.
-func (c *cursor) moveTo(key []byte, mayBeOlder bool) error {
-	shared := prefix.Shared(key, c.lastKey)
-	order := compareAt(key, c.lastKey, shared)
-	switch {
-	case c.started && order < 0:
-		return fmt.Errorf("row %d is out of key order", c.rows+1)
-	case c.started && !c.rule.AllowsInRun(order) && (!mayBeOlder || c.rows == 0):
-		return fmt.Errorf("row %d repeats a key, in a newest-wins table", c.rows+1)
-	case c.rows == 0 && bytes.Compare(key, c.in.file.MinKey) < 0:
-		return errors.New("its first key is below its declared range")
-	case len(key) > MaxKeyBytes:
-		return fmt.Errorf("row %d has a key of %d bytes, and the limit is %d", c.rows+1, len(key), MaxKeyBytes)
+// readBatch sets ahead to those of the reader's next rows that are in the slice.
+func (c *cursor) readBatch() error {
+	if err := c.reader.NextRows(c.batch); err != nil {
+		return err
 	}
-	c.setLastKey(key, shared)
-	c.code = sameAsBase
-	if order != 0 || !c.started {
-		c.code = codeOf(c.lastKey, shared)
+	rows := c.batch.Rows
+	if c.blocks != nil && uint64(len(rows)) > c.leftInBlock {
+		return errWrongDescription
 	}
-	c.started = true
+	c.leftInBlock -= uint64(len(rows))
+	if c.shared {
+		for c.rows == 0 && len(rows) > 0 && c.ledger.Slice.Below(rows[0].Key) {
+			rows = rows[1:]
+		}
+		for len(rows) > 0 && c.ledger.Slice.Beyond(rows[len(rows)-1].Key) {
+			rows, c.pastSlice = rows[:len(rows)-1], true
+		}
+	}
+	c.ahead = rows
 	return nil
 }
 
-func (c *cursor) setLastKey(key []byte, shared int) {
-	c.lastKey = append(slices.Grow(c.lastKey[:shared], len(key)-shared+keyPadding), key[shared:]...)
+// begin checks the keys of a new batch, and moves to its first row.
+func (c *cursor) begin() error {
+	first := &c.ahead[0]
+	if c.rows == 0 {
+		if bytes.Compare(first.Key, c.in.file.MinKey) < 0 {
+			return errors.New("its first key is below its declared range")
+		}
+		first.Older = false // No version of a key is in an earlier file.
+	}
+	err := c.checkOrder(0)
+	c.lastKey, c.code = first.Key, first.code
+	return err
 }
 
-// count adds the current row to the file's totals.
+// checkOrder compares the batch's keys, from an index on, each with the one before, and gives them their codes.
+func (c *cursor) checkOrder(from int) error {
+	last := c.lastKey
+	for i := from; i < len(c.ahead); i++ {
+		e := &c.ahead[i]
+		if cap(e.Key)-len(e.Key) < keyPadding {
+			e.Key = slices.Grow(slices.Clip(e.Key), keyPadding)
+		}
+		shared := e.Shared
+		if i == 0 || shared >= min(len(e.Key), len(last)) || e.Key[shared] == last[shared] {
+			shared = prefix.Shared(e.Key, last)
+		}
+		e.Shared, e.follows = shared, false
+		switch order := compareAt(e.Key, last, shared); {
+		case len(e.Key) > MaxKeyBytes:
+			return fmt.Errorf("row %d has a key of %d bytes, and the limit is %d", c.rows+uint64(i)+1, len(e.Key), MaxKeyBytes)
+		case order > 0 || !c.started:
+			e.code, c.started = codeOf(e.Key, shared), true
+		case order < 0:
+			return fmt.Errorf("row %d is out of key order", c.rows+uint64(i)+1)
+		case !c.rule.AppendOnly && !e.Older:
+			return fmt.Errorf("row %d repeats a key, in a newest-wins table", c.rows+uint64(i)+1)
+		default:
+			e.code = sameAsBase
+		}
+		last = e.Key
+	}
+	return nil
+}
+
+// holdKey makes a copy of a key the cursor's own.
+func (c *cursor) holdKey(key []byte) {
+	c.heldKey = append(slices.Grow(c.heldKey[:0], len(key)+keyPadding), key...)
+	c.lastKey = c.heldKey
+}
+
+// count hashes the rows of a new batch, and adds them to the file's totals.
 func (c *cursor) count() error {
-	switch c.rows++; {
-	case c.row.Deleted && c.rule.AppendOnly:
-		return fmt.Errorf("row %d is a tombstone, in an append-only table", c.rows)
-	case c.rows > c.in.file.Rows:
+	for i := range c.ahead {
+		e := &c.ahead[i]
+		if e.Deleted && c.rule.AppendOnly {
+			return fmt.Errorf("row %d is a tombstone, in an append-only table", c.rows+uint64(i)+1)
+		}
+		e.Digest = e.Hash()
+		c.digest += e.Digest
+	}
+	if c.rows += uint64(len(c.ahead)); c.rows > c.in.file.Rows {
 		return fmt.Errorf("it has more than its declared %d rows", c.in.file.Rows)
 	}
-	c.hash = c.row.Hash()
-	c.digest += c.hash
 	return nil
 }
 
@@ -231,7 +288,13 @@ func (c *cursor) openReader() error {
 	if err != nil {
 		return err
 	}
-	c.reader, c.blocks, c.leftInBlock = reader, nil, 0
+	c.batch = batchPool.Get().(*Batch)
+	batches, ok := reader.(BatchReader)
+	if !ok {
+		batches = &batching{Reader: reader}
+	}
+	c.reader, c.blocks, c.leftInBlock, c.pastSlice = batches, nil, 0, false
+	c.summer, _ = reader.(Summer)
 	if c.copyTo != nil {
 		c.blocks, _ = reader.(BlockReader)
 	}
@@ -255,8 +318,8 @@ func (c *cursor) checkEnd() error {
 	}
 	// The first key was checked when it was read.
 	found := &tampv1.File{Rows: c.rows, MinKey: c.in.file.MinKey, MaxKey: c.lastKey, Digest: &c.digest}
-	if summer, ok := c.reader.(Summer); ok {
-		digest, columnDigest := summer.Digests()
+	if c.summer != nil {
+		digest, columnDigest := c.summer.Digests()
 		found.Digest, found.ColumnDigest = &digest, &columnDigest
 	}
 	return CheckFile(c.in.file, found)
@@ -266,7 +329,11 @@ func (c *cursor) checkEnd() error {
 func (c *cursor) close() {
 	defer survive(new(error))
 	in, reader := c.in, c.reader
-	c.in, c.reader = nil, nil
+	c.in, c.reader, c.ahead = nil, nil, nil
+	if c.batch != nil {
+		c.batch.release()
+		c.batch = nil
+	}
 	if in != nil {
 		defer in.close()
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/quarrystone/tamp/format/internal/merging"
+	"github.com/quarrystone/tamp/format/internal/prefix"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
@@ -34,6 +35,9 @@ type RunWriter struct {
 	// blocks is the same writer, if it takes blocks. copies are those that it has taken.
 	blocks BlockWriter
 	copies merging.Copies
+	// These make a batch of one row.
+	single Entry
+	singly [1]*Entry
 }
 
 // NewRunWriter returns a writer of files under a task's lease. For an ingest, make the task with
@@ -56,36 +60,72 @@ func (w *RunWriter) Add(row *Row) error { return w.addHashed(row, row.Hash()) }
 func (w *RunWriter) HideDelete() { w.nextHides = true }
 
 func (w *RunWriter) addHashed(row *Row, hash uint64) error {
-	if w.err != nil {
-		return w.err
-	}
-	if err := w.add(row, hash); err != nil {
-		w.err = err
+	w.single.Row, w.single.Digest, w.singly[0] = *row, hash, &w.single
+	return w.addEntries(w.singly[:])
+}
+
+func (w *RunWriter) addEntries(rows []*Entry) error {
+	for w.err == nil && len(rows) > 0 {
+		var n int
+		n, w.err = w.addToOneFile(rows)
+		rows = rows[n:]
 	}
 	return w.err
 }
 
-func (w *RunWriter) add(row *Row, hash uint64) error {
-	if row.Deleted && w.ledger.AppendOnly {
-		return fmt.Errorf("cannot delete key %.80q: the table is append only", row.Key)
+// addToOneFile adds the first row, and those after it that are in order and surely belong in the same file.
+func (w *RunWriter) addToOneFile(rows []*Entry) (added int, err error) {
+	first := rows[0]
+	if first.Deleted && w.ledger.AppendOnly {
+		return 0, fmt.Errorf("cannot delete key %.80q: the table is append only", first.Key)
 	}
-	if len(row.Key) > MaxKeyBytes {
-		return fmt.Errorf("key %.80q has %d bytes, and the limit is %d", row.Key, len(row.Key), MaxKeyBytes)
+	if len(first.Key) > MaxKeyBytes {
+		return 0, fmt.Errorf("key %.80q has %d bytes, and the limit is %d", first.Key, len(first.Key), MaxKeyBytes)
 	}
-	if err := w.openFileFor(row.Key); err != nil {
-		return err
+	if first.Shared, err = w.openFileFor(first.Key); err != nil {
+		return 0, err
 	}
 	w.fileHides, w.nextHides = w.fileHides || w.nextHides, false
-	w.ledger.Keep(row.Key, row.Key, row.sum(hash))
-	if w.blocks != nil {
-		return w.blocks.AddHashed(row, hash)
+	sum := first.sum(first.Digest)
+	if len(rows) > 1 {
+		rows = w.sureToFollow(rows, &sum)
 	}
-	return w.writer.Add(row)
+	w.ledger.Keep(first.Key, rows[len(rows)-1].Key, sum)
+	if w.blocks != nil {
+		return len(rows), w.blocks.AddRows(rows)
+	}
+	for _, e := range rows {
+		if err := w.writer.Add(&e.Row); err != nil {
+			return 0, err
+		}
+	}
+	return len(rows), nil
+}
+
+// sureToFollow returns the first row, and those after it that need none of the first's checks. It adds those to a sum.
+func (w *RunWriter) sureToFollow(rows []*Entry, sum *merging.Sum) []*Entry {
+	// rowOverhead is more than a format adds to a row's key and value.
+	const rowOverhead = 32
+	room, cuts := int64(w.ledger.TargetBytes)-int64(w.writer.Size()), w.ledger.Cuts()
+	cuts.Pass(rows[0].Key)
+	for i := 1; i < len(rows); i++ {
+		last, e := rows[i-1], rows[i]
+		room -= int64(len(last.Key) + len(last.Value) + rowOverhead)
+		if !e.follows {
+			e.Shared = prefix.Shared(e.Key, last.Key)
+		}
+		if !w.ledger.AllowsInRun(compareAt(e.Key, last.Key, e.Shared)) || room <= 0 || cuts.Reached(e.Key) ||
+			e.Deleted && w.ledger.AppendOnly || len(e.Key) > MaxKeyBytes {
+			return rows[:i]
+		}
+		sum.Add(e.sum(e.Digest))
+	}
+	return rows
 }
 
 // addBlock appends a block whose rows are all to be kept, unless the format's writer declines it.
 func (w *RunWriter) addBlock(block *Block, stored StoredBlock) (added bool, err error) {
-	if err := w.openFileFor(block.First); err != nil || w.blocks == nil {
+	if _, err := w.openFileFor(block.First); err != nil || w.blocks == nil {
 		return false, err
 	}
 	if added, err = w.blocks.AddBlock(block, stored); added {
@@ -95,22 +135,24 @@ func (w *RunWriter) addBlock(block *Block, stored StoredBlock) (added bool, err 
 	return added, err
 }
 
-// openFileFor makes sure that the open file is the one for the next key.
-func (w *RunWriter) openFileFor(key []byte) error {
+// openFileFor makes sure that the open file is the one for the next key. It returns what that key shares with the file's last.
+func (w *RunWriter) openFileFor(key []byte) (shared int, err error) {
 	if w.ledger.HasOpenFile() {
-		if last := w.ledger.LastKey(); !w.ledger.AllowsInRun(bytes.Compare(key, last)) {
-			return fmt.Errorf("key %.80q does not sort after %.80q: sort the rows, and give a newest-wins table each key once", key, last)
+		last := w.ledger.LastKey()
+		if shared = prefix.Shared(key, last); !w.ledger.AllowsInRun(compareAt(key, last, shared)) {
+			return 0, fmt.Errorf("key %.80q does not sort after %.80q: sort the rows, and give a newest-wins table each key once", key, last)
 		}
-		if w.ledger.EndsBefore(key, w.writer.Size()) {
-			if err := w.endFile(w.uploader.Start); err != nil {
-				return err
-			}
+		if !w.ledger.EndsBefore(key, w.writer.Size()) {
+			return shared, nil
+		}
+		if err := w.endFile(w.uploader.Start); err != nil {
+			return 0, err
 		}
 	}
 	if w.out == nil {
-		return w.startFile()
+		return 0, w.startFile()
 	}
-	return nil
+	return 0, nil
 }
 
 func (w *RunWriter) startFile() (err error) {

@@ -79,13 +79,13 @@ func (s source) newScan(dropTombstones bool) *merge {
 	return &merge{source: s, width: maxOpening}
 }
 
-func (s source) onlyWanted(emit func(*Row) error) func(*Row, uint64) error {
-	return func(row *Row, _ uint64) error {
+func (s source) onlyWanted(emit func(*Row) error) func([]*Entry) error {
+	return eachRow(func(row *Row, _ uint64) error {
 		if !s.keys.Overlaps(row.Key, row.Key) {
 			return nil
 		}
 		return emit(row)
-	}
+	})
 }
 
 // overlapping leaves out the files that have no key in the range.

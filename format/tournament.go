@@ -104,6 +104,18 @@ func (t *tournament) replay() {
 	nodes[0] = p
 }
 
+// runnerUp returns the least code of those that lost to the winner. A next row with a lesser code wins too, and changes no match.
+func (t *tournament) runnerUp() code {
+	least := exhausted
+	for node := (len(t.nodes) + t.nodes[0].cursor) / 2; node > 0; node /= 2 {
+		least = min(least, t.nodes[node].code)
+	}
+	return least
+}
+
+// keepWinner is replay for such a row.
+func (t *tournament) keepWinner(next code) { t.nodes[0].code = next }
+
 // othersFollow reports whether every other cursor's key is above a key. The least of them is among those that lost to the winner.
 func (t *tournament) othersFollow(key []byte) bool {
 	for node := (len(t.nodes) + t.nodes[0].cursor) / 2; node > 0; node /= 2 {

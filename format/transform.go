@@ -35,12 +35,12 @@ func (m *merge) runThrough(transform Transform, out *RunWriter) error {
 			return
 		}
 		begun = true
-		readErr = m.run(m.task.Job.GetInputs(), func(row *Row, hash uint64) error {
+		readErr = m.run(m.task.Job.GetInputs(), eachRow(func(row *Row, hash uint64) error {
 			if lost.Rows, lost.Digest = lost.Rows+1, lost.Digest+hash; !yield(row) {
 				return errUnread
 			}
 			return nil
-		})
+		}))
 	}
 	err := transform(m.task.Job.GetRewrite().GetFold().GetTransform(), rows, func(row *Row) error {
 		hash := row.Hash()

@@ -130,26 +130,33 @@ func (e *blockEntries) reset(data []byte) error {
 func (e *blockEntries) more() bool { return len(e.rest) > 0 }
 
 func (e *blockEntries) next() error {
-	var shared, own, value int
+	shared, own, err := e.parse(len(e.key))
+	e.key = append(e.key[:shared], own...)
+	return err
+}
+
+// parse moves to the next entry, but leaves its key to the caller: a prefix of the last key, and then bytes of its own.
+func (e *blockEntries) parse(lastKeyBytes int) (shared int, own []byte, err error) {
+	var ownBytes, valueBytes int
 	rest := e.rest
 	if len(rest) >= 3 && rest[0]|rest[1]|rest[2] < 0x80 {
-		shared, own, value, rest = int(rest[0]), int(rest[1]), int(rest[2]), rest[3:]
+		shared, ownBytes, valueBytes, rest = int(rest[0]), int(rest[1]), int(rest[2]), rest[3:]
 	} else {
 		var lengths [3]int
 		for i := range lengths {
 			length, n := binary.Uvarint(rest)
 			if n <= 0 || length > maxBlockBytes {
-				return errMalformedBlock
+				return 0, nil, errMalformedBlock
 			}
 			lengths[i], rest = int(length), rest[n:]
 		}
-		shared, own, value = lengths[0], lengths[1], lengths[2]
+		shared, ownBytes, valueBytes = lengths[0], lengths[1], lengths[2]
 	}
-	if shared > len(e.key) || own+value > len(rest) {
-		return errMalformedBlock
+	if shared > lastKeyBytes || ownBytes+valueBytes > len(rest) {
+		return 0, nil, errMalformedBlock
 	}
-	e.key, e.value, e.rest = append(e.key[:shared], rest[:own]...), rest[own:own+value], rest[own+value:]
-	return nil
+	e.value, e.rest = rest[ownBytes:ownBytes+valueBytes], rest[ownBytes+valueBytes:]
+	return shared, rest[:ownBytes], nil
 }
 
 // nextHandle reads an entry of an index. Its key is at or after every key of its block, and at or before every key of the next.

@@ -22,15 +22,23 @@ func (b *blockBuilder) start(entriesPerRestart int) {
 
 // add appends an entry whose stored key is key and then trailerLength bytes of trailer: all eight, or none.
 func (b *blockBuilder) add(key []byte, trailerLength int, trailer uint64, value []byte) {
-	shared, at := 0, len(b.bytes)
+	shared := prefix.Shared(b.lastKey, key)
+	b.put(key, shared, trailerLength, trailer, value)
+	b.setLastKey(key, shared)
+}
+
+func (b *blockBuilder) setLastKey(key []byte, shared int) {
+	b.lastKey = append(b.lastKey[:shared], key[shared:]...)
+}
+
+// put is add for a key that is known to share a prefix with the last. It leaves lastKey to the caller.
+func (b *blockBuilder) put(key []byte, shared, trailerLength int, trailer uint64, value []byte) {
+	at := len(b.bytes)
 	if b.untilRestart == 0 {
-		b.restarts, b.untilRestart = binary.LittleEndian.AppendUint32(b.restarts, uint32(at)), b.perRestart
-	} else {
-		shared = prefix.Shared(b.lastKey, key)
+		b.restarts, b.untilRestart, shared = binary.LittleEndian.AppendUint32(b.restarts, uint32(at)), b.perRestart, 0
 	}
 	b.untilRestart--
 	own := key[shared:]
-	b.lastKey = append(b.lastKey[:shared], own...)
 
 	// The spare bytes are for the end of a block with one large row, which would otherwise be copied.
 	out := slices.Grow(b.bytes, 3*binary.MaxVarintLen32+len(own)+trailerBytes+len(value)+32)

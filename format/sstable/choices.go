@@ -67,6 +67,7 @@ func (c *choices) learn(t *table, rows format.Reader) (format.Reader, error) {
 		}
 		if plain, ok := rows.(*rowReader); ok {
 			plain.filter = &inputFilter{filter}
+			plain.origin = plain.filter
 		} else {
 			rows = &filteredReader{rows, &inputFilter{filter}}
 		}

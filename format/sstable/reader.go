@@ -61,6 +61,8 @@ type rowReader struct {
 	entries  blockEntries
 	// filter is set if the file has one, and is a merge's input.
 	filter *inputFilter
+	// origin is the same, or else a nil interface.
+	origin any
 }
 
 // visitBlocks visits the data blocks that may hold keys of a range, each with its key in the index.
@@ -103,15 +105,58 @@ func (t *table) visitIndex(index block.Handle, keys format.KeyRange, visit func(
 }
 
 func (r *rowReader) Next(row *format.Row) error {
+	if err := r.fill(); err != nil {
+		return err
+	}
+	if err := r.entries.next(); err != nil {
+		return err
+	}
+	return r.setRow(row, r.entries.key, r.entries.value)
+}
+
+// NextRows implements [format.BatchReader]. Each key is followed by its trailer, which is the spare capacity that it needs.
+func (r *rowReader) NextRows(into *format.Batch) error {
+	if err := r.fill(); err != nil {
+		return err
+	}
+	rows, free, last, n := into.Rows[:cap(into.Rows)], into.Bytes, r.entries.key, 0
+	for ; n < len(rows) && r.entries.more(); n++ {
+		rest := r.entries.rest
+		shared, own, err := r.entries.parse(len(last))
+		if err != nil {
+			return err
+		}
+		size := shared + len(own)
+		if size > len(free) && n > 0 {
+			r.entries.rest = rest
+			break
+		} else if size > len(free) {
+			free = make([]byte, size)
+		}
+		key := free[:size]
+		copy(key, last[:shared])
+		copy(key[shared:], own)
+		if err := r.setRow(&rows[n].Row, key, r.entries.value); err != nil {
+			return err
+		}
+		rows[n].Shared, last, free = shared, key, free[size:]
+	}
+	into.Rows, r.entries.key = rows[:n], append(r.entries.key[:0], last...)
+	return nil
+}
+
+// fill reads on until the open block has a row left.
+func (r *rowReader) fill() error {
 	for !r.entries.more() {
 		if err := r.nextBlock(); err != nil {
 			return err
 		}
 	}
-	if err := r.entries.next(); err != nil {
-		return err
-	}
-	key, value := r.entries.key, r.entries.value
+	return nil
+}
+
+// setRow takes a key with its trailer.
+func (r *rowReader) setRow(row *format.Row, key, value []byte) error {
 	end := len(key) - trailerBytes
 	if end < 0 {
 		return errMalformedBlock
@@ -132,7 +177,7 @@ func (r *rowReader) Next(row *format.Row) error {
 		value = value[1:]
 	}
 	// An sstable keeps a key's versions newest first.
-	row.Key, row.Value, row.Deleted, row.Older, row.Origin = key[:end], value, deleted, true, r.filter
+	row.Key, row.Value, row.Deleted, row.Older, row.Origin = key[:end], value, deleted, true, r.origin
 	return nil
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/quarrystone/tamp/format"
+	"github.com/quarrystone/tamp/format/internal/prefix"
 )
 
 const (
@@ -98,7 +99,51 @@ func (w *writer) startFilterLate() error {
 	return nil
 }
 
-func (w *writer) Add(row *format.Row) error { return w.AddHashed(row, row.Hash()) }
+func (w *writer) Add(row *format.Row) error {
+	w.add(&format.Entry{Row: *row, Digest: row.Hash(), Shared: prefix.Shared(w.data.lastKey, row.Key)})
+	return w.err
+}
+
+// AddRows implements [format.BlockWriter].
+func (w *writer) AddRows(rows []*format.Entry) error {
+	for len(rows) > 0 {
+		w.add(rows[0])
+		if rows = rows[1:]; len(rows) > 0 && w.filter == nil {
+			rows = rows[w.addPlain(rows):]
+		}
+	}
+	return w.err
+}
+
+// addPlain is add for the rows that need nothing but a place in the open block. It stops at any other.
+func (w *writer) addPlain(rows []*format.Entry) (added int) {
+	var digest uint64
+	var keyBytes, valueBytes int
+	for ; added < len(rows); added++ {
+		row := rows[added]
+		if row.Deleted || row.Origin != nil || row.Shared == len(row.Key) || w.endsBlockBefore(row) {
+			break
+		}
+		w.data.put(row.Key, row.Shared, trailerBytes, kindSet, row.Value)
+		digest, keyBytes, valueBytes = digest+row.Digest, keyBytes+len(row.Key)+trailerBytes, valueBytes+len(row.Value)
+	}
+	if added > 0 {
+		w.data.setLastKey(rows[added-1].Key, 0)
+		w.trailer = kindSet
+		w.count(added, digest, keyBytes, valueBytes)
+	}
+	return added
+}
+
+func (w *writer) endsBlockBefore(row *format.Entry) bool {
+	open := len(w.data.bytes)
+	return open >= w.endAt || open > 0 && open+len(row.Value) > maxPooledBytes
+}
+
+func (w *writer) count(rows int, digest uint64, keyBytes, valueBytes int) {
+	w.open.Rows, w.open.Digest = w.open.Rows+uint64(rows), w.open.Digest+digest
+	w.rows, w.keyBytes, w.valueBytes = w.rows+uint64(rows), w.keyBytes+uint64(keyBytes), w.valueBytes+uint64(valueBytes)
+}
 
 // numberLastRow comes before a row that repeats the last key. A key's only row has no sequence number, as a database
 // demands of what it ingests, so it gets one now.
@@ -114,10 +159,9 @@ func (w *writer) numberLastRow() {
 	}
 }
 
-// AddHashed implements [format.BlockWriter].
-func (w *writer) AddHashed(row *format.Row, hash uint64) error {
+func (w *writer) add(row *format.Entry) {
 	var sequence uint64
-	if w.repeatsLast(row.Key) {
+	if row.Shared == len(row.Key) && w.repeatsLast(row.Key) {
 		w.numberLastRow()
 		sequence = w.trailer>>8 - 1
 	}
@@ -125,7 +169,7 @@ func (w *writer) AddHashed(row *format.Row, hash uint64) error {
 	if from != nil && w.filter == nil {
 		w.err = cmp.Or(w.startFilterLate(), w.err)
 	}
-	if open := len(w.data.bytes); open >= w.endAt || open > 0 && open+len(row.Value) > maxPooledBytes {
+	if w.endsBlockBefore(row) {
 		w.endDataBlock()
 	}
 	if w.open.Rows == 0 {
@@ -134,8 +178,6 @@ func (w *writer) AddHashed(row *format.Row, hash uint64) error {
 			w.open.earlierRows = firstOfKey - sequence
 		}
 	}
-	w.open.Rows++
-	w.open.Digest += hash
 	w.open.Repeats = w.open.Repeats || sequence != 0
 	value := row.Value
 	w.trailer = sequence<<8 | kindSet
@@ -145,14 +187,12 @@ func (w *writer) AddHashed(row *format.Row, hash uint64) error {
 		w.open.Tombstones++
 		w.tombstoneKeyBytes += uint64(len(row.Key))
 	}
-	w.data.add(row.Key, trailerBytes, w.trailer, value)
+	w.data.put(row.Key, row.Shared, trailerBytes, w.trailer, value)
+	w.data.setLastKey(row.Key, row.Shared)
 	if w.filter != nil {
 		w.filter.add(row.Key, from)
 	}
-	w.rows++
-	w.keyBytes += uint64(len(row.Key) + trailerBytes)
-	w.valueBytes += uint64(len(value))
-	return w.err
+	w.count(1, row.Digest, len(row.Key)+trailerBytes, len(value))
 }
 
 func (w *writer) endDataBlock() {

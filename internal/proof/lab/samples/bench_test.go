@@ -34,9 +34,9 @@ func BenchmarkSstables(b *testing.B) {
 				}
 				job.Inputs, in, rows = append(job.Inputs, &tampv1.Run{Files: files}), in+files[0].Bytes, rows+files[0].Rows
 			}
-			merger := format.Merger(sstable.Format)
+			merger, budget := format.Merger(sstable.Format), worker.NewBudget(1<<30)
 			merge := func() {
-				result, err := merger.Merge(b.Context(), worker.NewTask(&tampv1.Lease{Table: cell.Spec("t"), Job: job}, store, nil))
+				result, err := merger.Merge(b.Context(), budget.Within(worker.NewTask(&tampv1.Lease{Table: cell.Spec("t"), Job: job}, store, nil)))
 				if err != nil {
 					b.Fatal(err)
 				}
