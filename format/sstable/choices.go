@@ -1,12 +1,14 @@
 package sstable
 
 import (
+	"cmp"
 	"errors"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 
 	"github.com/quarrystone/tamp/format"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // A compression is a method of compressing blocks. A greater one makes smaller files.
@@ -30,6 +32,20 @@ func compressionOf(profile string) compression {
 	return snappyCompression
 }
 
+// compressionIn returns unknownCompression unless a table has chosen one.
+func compressionIn(layout *tampv1.Layout) compression {
+	switch layout.GetCompression() {
+	case tampv1.Compression_COMPRESSION_NONE:
+		return noCompression
+	case tampv1.Compression_COMPRESSION_SNAPPY:
+		return snappyCompression
+	case tampv1.Compression_COMPRESSION_ZSTD:
+		return zstdCompression
+	default:
+		return unknownCompression
+	}
+}
+
 func (c compression) profile() string {
 	return [...]string{noCompression: "NoCompression", snappyCompression: "Snappy", zstdCompression: "ZSTD"}[c]
 }
@@ -47,9 +63,14 @@ const (
 // choices are what the writers of a merge's inputs chose, for its outputs to keep. Where they differ, the
 // stronger compression and the larger filter win.
 type choices struct {
+	// fixed is the table's own choice, if it has made one.
+	fixed compression
+
 	mu          sync.Mutex
 	compression compression
 	bloomBits   int
+	// The inputs' blocks take storedBytes for keys and values of rawBytes.
+	storedBytes, rawBytes float64
 	// These say whose formats the inputs have.
 	fromRocksDB, fromPebble bool
 }
@@ -76,6 +97,7 @@ func (c *choices) learn(t *table, rows format.Reader) (format.Reader, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.compression, c.bloomBits = max(c.compression, compressionOf(t.compression)), max(c.bloomBits, bits)
+	c.storedBytes, c.rawBytes = c.storedBytes+float64(t.dataBytes), c.rawBytes+float64(t.keyBytes)+float64(t.valueBytes)
 	c.fromRocksDB, c.fromPebble = c.fromRocksDB || t.version == 0, c.fromPebble || t.version != 0
 	return rows, nil
 }
@@ -104,9 +126,12 @@ func (c *choices) magic() string {
 func (c *choices) forOutput() (method compression, bloomBits int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	method = c.compression
-	if method == unknownCompression {
-		method = snappyCompression
-	}
-	return method, c.bloomBits
+	return cmp.Or(c.fixed, c.compression, snappyCompression), c.bloomBits
+}
+
+// storedShare returns what the inputs took for each byte of their keys and values, or 0 if there are none.
+func (c *choices) storedShare() float64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.storedBytes / max(c.rawBytes, 1)
 }

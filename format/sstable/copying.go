@@ -51,6 +51,7 @@ func (w *writer) AddBlock(_ *format.Block, stored format.StoredBlock) (added boo
 	in := from.table
 	w.keyBytes += share(in.keyBytes, described.Rows, in.rows)
 	w.valueBytes += share(in.valueBytes, described.Rows, in.rows)
+	w.rawBytesInBlocks = w.keyBytes + w.valueBytes
 	w.tombstones += described.Tombstones
 	w.tombstoneKeyBytes += described.Tombstones * uint64(len(described.First))
 	// If the next block is decoded, that is most likely for a few late rows. They should not spill into a block of their own.

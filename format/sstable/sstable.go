@@ -10,6 +10,7 @@
 package sstable
 
 import (
+	"cmp"
 	"io"
 
 	"github.com/cockroachdb/pebble/v2/sstable/block"
@@ -21,7 +22,7 @@ import (
 // Name is the TableSpec.format of tables of sstables.
 const Name = "sstable"
 
-// Format reads and writes sstables. It has no options.
+// Format reads and writes sstables. It has no options, and follows the layout in a table's policy.
 var Format format.Format = sstables{}
 
 type sstables struct{}
@@ -29,17 +30,23 @@ type sstables struct{}
 func (sstables) Name() string { return Name }
 
 func (sstables) Codec(table *tampv1.TableSpec) (format.Codec, error) {
-	c := &codec{appendOnly: table.GetMergeRule() == tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, blockBytes: dataBlockBytes}
+	layout := table.GetPolicy().GetLayout()
+	c := &codec{appendOnly: table.GetMergeRule() == tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, zstdLevel: int(layout.GetCompressionLevel())}
+	c.inputs.fixed = compressionIn(layout)
+	blockBytes := min(cmp.Or(layout.GetBlockBytes(), dataBlockBytes), maxDataBlockBytes)
 	if target := table.GetPolicy().GetTargetFileBytes(); target > 0 {
-		c.blockBytes = int(min(max(target/blocksPerSmallFile, minDataBlockBytes), dataBlockBytes))
+		blockBytes = min(blockBytes, target/blocksPerSmallFile)
 	}
+	c.blockBytes = int(max(blockBytes, minDataBlockBytes))
 	return c, nil
 }
 
 type codec struct {
 	appendOnly bool
 	blockBytes int
-	inputs     choices
+	// zstdLevel is 0 unless the table has chosen one.
+	zstdLevel int
+	inputs    choices
 }
 
 func (*codec) Extension() string { return ".sst" }

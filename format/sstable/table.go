@@ -60,9 +60,11 @@ type table struct {
 	kept int
 
 	rows, keyBytes, valueBytes uint64
-	filterBits                 uint64
-	compression                string
-	merger                     string
+	// dataBytes is the size of the blocks of rows and of values, as stored.
+	dataBytes   uint64
+	filterBits  uint64
+	compression string
+	merger      string
 	// hasTwoLevels says that the index names blocks of the index, and hasValueBlocks that some values are stored apart from their keys.
 	hasTwoLevels, hasValueBlocks bool
 	// byEngine is set by a property that Pebble and RocksDB always write, and this package never does.
@@ -211,6 +213,8 @@ func (t *table) noteProperty(name, value []byte) error {
 		t.filterBits = number
 	case "rocksdb.num.entries":
 		t.rows = number
+	case "rocksdb.data.size", "pebble.value-blocks.size":
+		t.dataBytes += number
 	case "rocksdb.raw.key.size":
 		t.keyBytes = number
 	case "rocksdb.raw.value.size":

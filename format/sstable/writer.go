@@ -10,8 +10,6 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/sstable/block"
-	"github.com/klauspost/compress/s2"
-	"github.com/klauspost/compress/zstd"
 
 	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/format/internal/prefix"
@@ -22,7 +20,9 @@ const (
 	writtenVersion = 2
 	// A file's size counts its open block before compression, so with a small target blocks are smaller.
 	dataBlockBytes, minDataBlockBytes = 32 << 10, 1 << 10
-	blocksPerSmallFile                = 4
+	// A table may ask for larger blocks, but two must fit a pooled buffer.
+	maxDataBlockBytes  = maxPooledBytes / 4
+	blocksPerSmallFile = 4
 	// A search within a block starts at a restart point, whose key is stored whole.
 	rowsPerRestart = 16
 	// anyMerger is the name by which a file says that it needs no merge operator, so that any engine opens it.
@@ -46,6 +46,9 @@ type writer struct {
 	err          error
 
 	hasCopies bool
+	effort    effort
+	// rawBytesInBlocks is the size of the keys and values that have been written.
+	rawBytesInBlocks uint64
 	// endAt is the size at which the open block ends.
 	endAt int
 	// trailer is that of the last row.
@@ -198,11 +201,17 @@ func (w *writer) add(row *format.Entry) {
 func (w *writer) endDataBlock() {
 	w.method, _ = w.codec.inputs.forOutput()
 	plain := w.data.finish()
-	handle := w.writeBlock(plain, w.method)
+	method := methodFor(plain, w.method)
+	handle := w.writeCompressed(plain, w.compressData(plain, method), method)
+	w.rawBytesInBlocks = w.keyBytes + w.valueBytes
 	w.open.plainBytes, w.open.Checksum = uint64(len(plain)), w.lastChecksum
 	w.enter(handle, &w.open)
 	w.open, w.endAt = description{Block: format.Block{First: w.open.First}}, w.codec.blockBytes
-	w.data.start(rowsPerRestart)
+	if w.hasGrown() {
+		w.data.start(2 * rowsPerRestart)
+	} else {
+		w.data.start(rowsPerRestart)
+	}
 }
 
 // enter describes a data block that has been written, and puts it in the index under its last key.
@@ -217,29 +226,29 @@ func (w *writer) Size() uint64 {
 	return w.written + uint64(len(w.data.bytes)+len(w.index.bytes)+len(w.descriptions)+w.filter.size())
 }
 
-var zstdEncoder = sync.OnceValue(func() *zstd.Encoder {
-	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderCRC(false)) // It fails only for bad options.
-	return encoder
-})
-
-// writeBlock may use the spare capacity of plain. After an error it writes nothing more.
 func (w *writer) writeBlock(plain []byte, method compression) block.Handle {
+	method = methodFor(plain, method)
+	return w.writeCompressed(plain, w.compress(plain, method, false), method)
+}
+
+// methodFor returns another method than the file's for a block that readers would refuse.
+func methodFor(plain []byte, method compression) compression {
+	switch {
+	case len(plain) > maxBlockBytes:
+		return noCompression
+	case method == zstdCompression && len(plain) > maxTightBlockBytes:
+		return snappyCompression
+	}
+	return method
+}
+
+// writeCompressed may use the spare capacity of either form of the block. After an error it writes nothing more.
+func (w *writer) writeCompressed(plain, stored []byte, method compression) block.Handle {
 	if len(plain) > maxBlockBytes {
 		w.err = cmp.Or(w.err, fmt.Errorf("a row or an index needs a block of %d bytes, and the limit is %d", len(plain), maxBlockBytes))
 		return block.Handle{}
 	}
-	if method == zstdCompression && len(plain) > maxTightBlockBytes {
-		method = snappyCompression
-	}
-	stored, indicator := plain, block.NoCompressionIndicator
-	switch method {
-	case snappyCompression:
-		w.compressed = s2.EncodeSnappy(resized(w.compressed, s2.MaxEncodedLen(len(plain))), plain)
-		stored, indicator = w.compressed, block.SnappyCompressionIndicator
-	case zstdCompression:
-		w.compressed = zstdEncoder().EncodeAll(plain, binary.AppendUvarint(w.compressed[:0], uint64(len(plain))))
-		stored, indicator = w.compressed, block.ZstdCompressionIndicator
-	}
+	indicator := method.indicator()
 	// A saving of under an eighth is not worth each reader's time.
 	if len(stored) > len(plain)-len(plain)/8 {
 		stored, indicator = plain, block.NoCompressionIndicator
