@@ -67,7 +67,7 @@ func (t *table) readStored(at block.Handle, buffer *blockBuffer) ([]byte, error)
 	if err := t.readAt(buffer.stored, int64(at.Offset)); err != nil {
 		return nil, err
 	}
-	return buffer.stored, block.ValidateChecksum(t.checksum, buffer.stored, at)
+	return buffer.stored, t.compareChecksum(buffer.stored, at)
 }
 
 func (t *table) decompress(withTrailer []byte, buffer *blockBuffer) ([]byte, error) {
@@ -76,9 +76,11 @@ func (t *table) decompress(withTrailer []byte, buffer *blockBuffer) ([]byte, err
 	switch method {
 	case block.NoCompressionIndicator:
 		return stored, nil
+	case block.Lz4CompressionIndicator, block.Lz4hcCompressionIndicator:
+		return t.decompressLZ4(stored, buffer)
 	case block.SnappyCompressionIndicator, block.ZstdCompressionIndicator, block.MinLZCompressionIndicator:
 	default:
-		return nil, unsupported("it uses compression method %d, and only Snappy, zstd and MinLZ can be read", method)
+		return nil, unsupported("it uses compression method %d, and only Snappy, LZ4, zstd and MinLZ can be read", method)
 	}
 	n, err := block.DecompressedLen(method, stored)
 	if err != nil {
@@ -115,6 +117,8 @@ func (e *blockEntries) reset(data []byte) error {
 	}
 	restarts := int64(binary.LittleEndian.Uint32(data[len(data)-4:]))
 	end := int64(len(data)) - 4
+	// This bit is RocksDB's hint for searches, that the keys are evenly spread.
+	restarts &^= 1 << 29
 	// RocksDB sets this bit if a hash table, and then its size in two bytes, follow the restart points.
 	const hasHashTable = 1 << 31
 	if restarts&hasHashTable != 0 && end >= 2 {
@@ -159,13 +163,21 @@ func (e *blockEntries) parse(lastKeyBytes int) (shared int, own []byte, err erro
 	return shared, rest[:ownBytes], nil
 }
 
-// nextHandle reads an entry of an index. Its key is at or after every key of its block, and at or before every key of the next.
-func (e *blockEntries) nextHandle() (key []byte, at block.Handle, err error) {
-	if err := e.next(); err != nil {
-		return nil, at, err
+// nextHandle reads an entry of one of the file's indexes, given the previous entry's handle. Its key is at or after every key
+// of its block, and at or before every key of the next.
+func (t *table) nextHandle(e *blockEntries, previous block.Handle) (key []byte, at block.Handle, err error) {
+	if t.rocks.handlesAreDeltas {
+		at, err = t.rocks.nextDelta(e, previous)
+	} else if err = e.next(); err == nil {
+		var n int
+		if at, n = block.DecodeHandle(e.value); n == 0 {
+			err = errMalformedBlock
+		}
 	}
-	at, n := block.DecodeHandle(e.value)
-	if n == 0 || len(e.key) < trailerBytes {
+	switch {
+	case err != nil || t.rocks.keysLackTrailers:
+		return e.key, at, err
+	case len(e.key) < trailerBytes:
 		return nil, at, errMalformedBlock
 	}
 	return e.key[:len(e.key)-trailerBytes], at, nil

@@ -3,6 +3,7 @@ package sstable
 import (
 	"cmp"
 	"errors"
+	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/sstable/block"
@@ -21,8 +22,11 @@ const (
 	zstdCompression
 )
 
-// compressionOf maps the name of one of Pebble's profiles to the nearest method that every release of Pebble reads.
+// compressionOf maps the name of one of Pebble's profiles, or of RocksDB's methods, to the nearest method that every release of Pebble reads.
 func compressionOf(profile string) compression {
+	if parts := strings.Split(profile, ";"); len(parts) >= 3 {
+		return rocksCompression(parts[1])
+	}
 	switch profile {
 	case "NoCompression":
 		return noCompression
@@ -79,18 +83,14 @@ type choices struct {
 func (c *choices) learn(t *table, rows format.Reader) (format.Reader, error) {
 	bits := 0
 	if t.bloom.Length > 0 {
-		filter, err := t.readBlock(t.bloom, &blockBuffer{})
+		filter, err := t.readFilter()
 		if err != nil {
 			return nil, errors.Join(err, rows.Close())
 		}
-		if !t.byEngine && t.filterBits == 0 {
-			filter = nil // An older merge entered only whole keys.
-		}
 		if plain, ok := rows.(*rowReader); ok {
-			plain.filter = &inputFilter{filter}
-			plain.origin = plain.filter
+			plain.filter, plain.origin = filter, filter
 		} else {
-			rows = &filteredReader{rows, &inputFilter{filter}}
+			rows = &filteredReader{rows, filter}
 		}
 		bits = t.bitsPerKey()
 	}

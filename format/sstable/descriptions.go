@@ -107,7 +107,7 @@ func (r *blockReader) PeekBlock() (*format.Block, error) {
 
 func (r *blockReader) describeNext() (err error) {
 	var last []byte
-	if last, r.handle, err = r.index.nextHandle(); err != nil {
+	if last, r.handle, err = r.table.nextHandle(&r.index, r.handle); err != nil {
 		return err
 	}
 	if r.descriptions, err = r.current.decode(r.descriptions); err != nil {

@@ -21,7 +21,26 @@ const (
 )
 
 // An inputFilter is the [format.Row.Origin] of a file's rows. Its block is nil if it may lack a prefix that the engine looks up.
-type inputFilter struct{ block []byte }
+type inputFilter struct {
+	block []byte
+	// ofWholeKeys is set in place of block if the file says that its engine looks up no prefixes.
+	ofWholeKeys bool
+}
+
+func (t *table) readFilter() (filter *inputFilter, err error) {
+	filter = &inputFilter{}
+	switch {
+	case t.rocks.version >= rocksVersionNewFilter:
+		filter.ofWholeKeys = t.rocks.filtersWholeKeys
+	case t.byEngine || t.filterBits > 0: // An older merge entered only whole keys.
+		filter.block, err = t.readBlock(t.bloom, &blockBuffer{})
+	}
+	return filter, err
+}
+
+func (f *inputFilter) admitsPrefix(prefix []byte) bool {
+	return (f == nil || !f.ofWholeKeys) && f.admits(prefix)
+}
 
 func (f *inputFilter) admits(key []byte) bool {
 	return f == nil || f.block == nil || bloom.FilterPolicy(usualBloomBits).MayContain(sstable.TableFilter, f.block, key)
@@ -70,7 +89,7 @@ func (f *outputFilter) add(key []byte, from *inputFilter) {
 		first = shared + 1
 	}
 	for n := first; n <= len(key); n++ {
-		if !f.entered[n] && (n == len(key) || from.admits(key[:n])) {
+		if !f.entered[n] && (n == len(key) || from.admitsPrefix(key[:n])) {
 			f.writer.AddKey(key[:n])
 			f.entered[n] = true
 			f.entries++

@@ -123,3 +123,23 @@ func FuzzDescriptions(f *testing.F) {
 		}
 	})
 }
+
+func FuzzRocksDBBlocks(f *testing.F) {
+	f.Add([]byte("\x00\x02ab\x00\x10\x01a\x01\x01c\x03\x01b"), true)
+	f.Add([]byte("\x03\x30abc"), false)
+	f.Fuzz(func(t *testing.T, data []byte, hasFirstKeys bool) {
+		file := &table{rocks: rocksLayout{handlesAreDeltas: true, keysLackTrailers: true, hasFirstKeys: hasFirstKeys}}
+		if plain, _ := file.decompressLZ4(data, &blockBuffer{}); len(plain) > maxLZ4Factor*len(data) {
+			t.Fatalf("%d bytes became %d", len(data), len(plain))
+		}
+		for entries, n := (blockEntries{rest: data}), 0; entries.more(); n++ {
+			key, _, err := file.nextHandle(&entries, file.index)
+			if err != nil {
+				return
+			}
+			if n > len(data) || len(key) > len(data) {
+				t.Fatalf("entry %d has more than the block", n)
+			}
+		}
+	})
+}

@@ -89,9 +89,9 @@ func (t *table) visitIndex(index block.Handle, keys format.KeyRange, visit func(
 	if err := entries.reset(data); err != nil {
 		return err
 	}
-	for entries.more() {
-		last, handle, err := entries.nextHandle()
-		if err != nil {
+	for handle := (block.Handle{}); entries.more(); {
+		var last []byte
+		if last, handle, err = t.nextHandle(&entries, handle); err != nil {
 			return err
 		}
 		if bytes.Compare(last, keys.Min) >= 0 {

@@ -92,7 +92,7 @@ func (c *codec) NewInputReader(file io.ReaderAt, size int64, keys format.KeyRang
 
 // hasCopiableBlocks reports whether a file's blocks are described, and are laid out as those of an output.
 func (t *table) hasCopiableBlocks() bool {
-	return t.descriptions.Length > 0 && t.version <= writtenVersion && t.checksum == block.ChecksumTypeCRC32c && !t.hasTwoLevels
+	return t.descriptions.Length > 0 && !t.byEngine && t.version <= writtenVersion && t.checksum == block.ChecksumTypeCRC32c && !t.hasTwoLevels
 }
 
 // NewRangeReader finds its place by the index. It does not ask a Bloom filter, which is often larger than

@@ -38,6 +38,7 @@ const (
 	propertiesName = "rocksdb.properties"
 	bloomPolicy    = "rocksdb.BuiltinBloomFilter"
 	bloomName      = "fullfilter." + bloomPolicy
+	indexTypeName  = "rocksdb.block.based.table.index.type"
 	twoLevelIndex  = 2
 	// filterBitsName is the property of an [outputFilter]: its bits for each entry.
 	filterBitsName = "tamp.filter.bits"
@@ -52,6 +53,7 @@ type table struct {
 	size int64
 	// version is 0 in a file of LevelDB or RocksDB.
 	version      uint32
+	rocks        rocksLayout
 	checksum     block.ChecksumType
 	index, bloom block.Handle
 	// descriptions is zero unless this package wrote the file, and it has several blocks.
@@ -86,6 +88,10 @@ func openTable(file io.ReaderAt, size int64) (*table, error) {
 			properties, _ = block.DecodeHandle(value)
 		case bloomName:
 			t.bloom, _ = block.DecodeHandle(value)
+		case rocksIndexName:
+			t.index, _ = block.DecodeHandle(value)
+		case "rocksdb.compression_dict":
+			return unsupported("its blocks are compressed with a dictionary")
 		case descriptionsName:
 			t.descriptions, _ = block.DecodeHandle(value)
 		case "rocksdb.range_del", "rocksdb.range_del2":
@@ -125,9 +131,10 @@ func (t *table) readFooter() (metaindex block.Handle, err error) {
 	switch {
 	case magic == levelDBMagic:
 		length = levelDBFooterBytes
-	case magic == rocksDBMagic && version != 2:
-		return metaindex, unsupported("it has RocksDB's format_version %d, and only 2 can be read", version)
+	case magic == rocksDBMagic && (version < oldestRocksVersion || version > newestRocksVersion):
+		return metaindex, unsupported("it has RocksDB's format_version %d, and only %d to %d can be read", version, oldestRocksVersion, newestRocksVersion)
 	case magic == rocksDBMagic:
+		t.rocks.version = version
 	case magic != pebbleMagic || version == 0:
 		return metaindex, errors.New("it does not end as an sstable does")
 	case version > newestVersion:
@@ -143,6 +150,9 @@ func (t *table) readFooter() (metaindex block.Handle, err error) {
 	t.checksum = block.ChecksumTypeCRC32c
 	if magic != levelDBMagic {
 		t.checksum, footer = block.ChecksumType(footer[0]), footer[1:]
+	}
+	if t.rocks.version >= rocksVersionPlacedChecksums {
+		return t.readPlacedFooter(tail[len(tail)-length:])
 	}
 	metaindex, n := block.DecodeHandle(footer)
 	t.index, _ = block.DecodeHandle(footer[n:])
@@ -201,7 +211,7 @@ func (t *table) noteProperty(name, value []byte) error {
 		if string(value) != "DefaultKeySchema("+byteOrder+",16)" {
 			return unsupported("its keys are laid out by %.80q, which only its engine can read", value)
 		}
-	case "rocksdb.block.based.table.index.type":
+	case indexTypeName:
 		t.hasTwoLevels = number == twoLevelIndex
 	case "pebble.num.value-blocks":
 		t.hasValueBlocks = number > 0
@@ -223,6 +233,9 @@ func (t *table) noteProperty(name, value []byte) error {
 		t.compression = string(value)
 	case "rocksdb.merge.operator":
 		t.merger = string(value)
+	}
+	if t.version == 0 {
+		return t.rocks.noteProperty(name, value, number)
 	}
 	return nil
 }

@@ -323,7 +323,7 @@ func (w *writer) properties(dataBytes, filterBytes, indexBytes uint64) []byte {
 		w.data.add([]byte(name), 0, 0, binary.AppendUvarint(value[:0], n))
 	}
 	number("pebble.raw.point-tombstone.key.size", w.tombstoneKeyBytes)
-	text("rocksdb.block.based.table.index.type", "\x00\x00\x00\x00") // One level.
+	text(indexTypeName, "\x00\x00\x00\x00") // One level.
 	text("rocksdb.comparator", byteOrder)
 	text("rocksdb.compression", w.method.profile())
 	number("rocksdb.data.size", dataBytes)
