@@ -322,9 +322,11 @@ type MergeRound struct {
 	// All packs, in key order, or all in place, by position and then by key.
 	Parts []*Part `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`
 	// The first round says these, for the planning of later ones. A purge touches only files with tombstones.
-	Purge         bool        `protobuf:"varint,3,opt,name=purge,proto3" json:"purge,omitempty"`
-	MayCut        bool        `protobuf:"varint,4,opt,name=may_cut,json=mayCut,proto3" json:"may_cut,omitempty"`
-	Rewrite       RewriteKind `protobuf:"varint,5,opt,name=rewrite,proto3,enum=tamp.wire.RewriteKind" json:"rewrite,omitempty"`
+	Purge   bool        `protobuf:"varint,3,opt,name=purge,proto3" json:"purge,omitempty"`
+	MayCut  bool        `protobuf:"varint,4,opt,name=may_cut,json=mayCut,proto3" json:"may_cut,omitempty"`
+	Rewrite RewriteKind `protobuf:"varint,5,opt,name=rewrite,proto3,enum=tamp.wire.RewriteKind" json:"rewrite,omitempty"`
+	// The first round's worker takes slices. From level 5.
+	MaySlice      bool `protobuf:"varint,6,opt,name=may_slice,json=maySlice,proto3" json:"may_slice,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -394,14 +396,25 @@ func (x *MergeRound) GetRewrite() RewriteKind {
 	return RewriteKind_REWRITE_KIND_NONE
 }
 
+func (x *MergeRound) GetMaySlice() bool {
+	if x != nil {
+		return x.MaySlice
+	}
+	return false
+}
+
 // One job of a merge. A pack takes every file of the merge in a key range. With a position, it instead
 // rewrites that run's one file with this range, in place.
 type Part struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	MinKey        []byte                 `protobuf:"bytes,1,opt,name=min_key,json=minKey,proto3" json:"min_key,omitempty"`
-	MaxKey        []byte                 `protobuf:"bytes,2,opt,name=max_key,json=maxKey,proto3" json:"max_key,omitempty"`
-	Position      uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
-	CutKeys       [][]byte               `protobuf:"bytes,4,rep,name=cut_keys,json=cutKeys,proto3" json:"cut_keys,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	MinKey   []byte                 `protobuf:"bytes,1,opt,name=min_key,json=minKey,proto3" json:"min_key,omitempty"`
+	MaxKey   []byte                 `protobuf:"bytes,2,opt,name=max_key,json=maxKey,proto3" json:"max_key,omitempty"`
+	Position uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	CutKeys  [][]byte               `protobuf:"bytes,4,rep,name=cut_keys,json=cutKeys,proto3" json:"cut_keys,omitempty"`
+	// From level 5. In a round, these divide a pack into several jobs, by rising key.
+	Slices []*PartSlice `protobuf:"bytes,5,rep,name=slices,proto3" json:"slices,omitempty"`
+	// In the record of one of those jobs, this takes their place.
+	Slice         *PartSlice `protobuf:"bytes,6,opt,name=slice,proto3" json:"slice,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -464,6 +477,20 @@ func (x *Part) GetCutKeys() [][]byte {
 	return nil
 }
 
+func (x *Part) GetSlices() []*PartSlice {
+	if x != nil {
+		return x.Slices
+	}
+	return nil
+}
+
+func (x *Part) GetSlice() *PartSlice {
+	if x != nil {
+		return x.Slice
+	}
+	return nil
+}
+
 // Shrinks a waiting job that keeps failing.
 type Narrow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -478,7 +505,12 @@ type Narrow struct {
 	// about this size. Any other splits in half, and a half of one run is freed.
 	PartBytes uint64 `protobuf:"varint,5,opt,name=part_bytes,json=partBytes,proto3" json:"part_bytes,omitempty"`
 	// As in MergeRound, for a merge that this begins.
-	MayCut        bool `protobuf:"varint,6,opt,name=may_cut,json=mayCut,proto3" json:"may_cut,omitempty"`
+	MayCut bool `protobuf:"varint,6,opt,name=may_cut,json=mayCut,proto3" json:"may_cut,omitempty"`
+	// From level 5. With part_bytes: any job gives way to rounds of parts, which may be slices.
+	MaySlice bool `protobuf:"varint,7,opt,name=may_slice,json=maySlice,proto3" json:"may_slice,omitempty"`
+	// From level 5. If set, the job is a slice, and is replaced by one that divides it into so many. Any other narrowing
+	// of a slice discards the finished slices of its pack.
+	DivideInto    uint32 `protobuf:"varint,8,opt,name=divide_into,json=divideInto,proto3" json:"divide_into,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -553,6 +585,20 @@ func (x *Narrow) GetMayCut() bool {
 		return x.MayCut
 	}
 	return false
+}
+
+func (x *Narrow) GetMaySlice() bool {
+	if x != nil {
+		return x.MaySlice
+	}
+	return false
+}
+
+func (x *Narrow) GetDivideInto() uint32 {
+	if x != nil {
+		return x.DivideInto
+	}
+	return 0
 }
 
 type SavedJob struct {
@@ -717,8 +763,12 @@ type SavedMerge struct {
 	PartBytes  uint64 `protobuf:"varint,13,opt,name=part_bytes,json=partBytes,proto3" json:"part_bytes,omitempty"`
 	NarrowedIn uint32 `protobuf:"varint,14,opt,name=narrowed_in,json=narrowedIn,proto3" json:"narrowed_in,omitempty"`
 	// The runs that it changes count as probed. See runstore.Probe.
-	Probes        bool        `protobuf:"varint,20,opt,name=probes,proto3" json:"probes,omitempty"`
-	Rewrite       RewriteKind `protobuf:"varint,15,opt,name=rewrite,proto3,enum=tamp.wire.RewriteKind" json:"rewrite,omitempty"`
+	Probes  bool        `protobuf:"varint,20,opt,name=probes,proto3" json:"probes,omitempty"`
+	Rewrite RewriteKind `protobuf:"varint,15,opt,name=rewrite,proto3,enum=tamp.wire.RewriteKind" json:"rewrite,omitempty"`
+	// Its later rounds may have slices.
+	MaySlice bool `protobuf:"varint,21,opt,name=may_slice,json=maySlice,proto3" json:"may_slice,omitempty"`
+	// By rising key.
+	Sliced        []*SlicedPack `protobuf:"bytes,22,rep,name=sliced,proto3" json:"sliced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -863,6 +913,20 @@ func (x *SavedMerge) GetRewrite() RewriteKind {
 		return x.Rewrite
 	}
 	return RewriteKind_REWRITE_KIND_NONE
+}
+
+func (x *SavedMerge) GetMaySlice() bool {
+	if x != nil {
+		return x.MaySlice
+	}
+	return false
+}
+
+func (x *SavedMerge) GetSliced() []*SlicedPack {
+	if x != nil {
+		return x.Sliced
+	}
+	return nil
 }
 
 // A job's attempts that did not commit.
@@ -1089,7 +1153,7 @@ var File_internal_wire_job_proto protoreflect.FileDescriptor
 
 const file_internal_wire_job_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/wire/job.proto\x12\ttamp.wire\x1a\x1binternal/wire/rewrite.proto\x1a\x19proto/tamp/v1/lease.proto\"\x98\x01\n" +
+	"\x17internal/wire/job.proto\x12\ttamp.wire\x1a\x1binternal/wire/rewrite.proto\x1a\x19internal/wire/slice.proto\x1a\x19proto/tamp/v1/lease.proto\"\x98\x01\n" +
 	"\x05Claim\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x12\n" +
 	"\x04call\x18\x02 \x01(\x04R\x04call\x12(\n" +
@@ -1117,19 +1181,22 @@ const file_internal_wire_job_proto_rawDesc = "" +
 	"\tpartition\x18\x03 \x01(\tR\tpartition\x12\x16\n" +
 	"\x06window\x18\x04 \x01(\x12R\x06window\x12\x1c\n" +
 	"\tpositions\x18\x05 \x03(\x04R\tpositions\x12+\n" +
-	"\x05round\x18\x06 \x01(\v2\x15.tamp.wire.MergeRoundR\x05round\"\xac\x01\n" +
+	"\x05round\x18\x06 \x01(\v2\x15.tamp.wire.MergeRoundR\x05round\"\xc9\x01\n" +
 	"\n" +
 	"MergeRound\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12%\n" +
 	"\x05parts\x18\x02 \x03(\v2\x0f.tamp.wire.PartR\x05parts\x12\x14\n" +
 	"\x05purge\x18\x03 \x01(\bR\x05purge\x12\x17\n" +
 	"\amay_cut\x18\x04 \x01(\bR\x06mayCut\x120\n" +
-	"\arewrite\x18\x05 \x01(\x0e2\x16.tamp.wire.RewriteKindR\arewrite\"o\n" +
+	"\arewrite\x18\x05 \x01(\x0e2\x16.tamp.wire.RewriteKindR\arewrite\x12\x1b\n" +
+	"\tmay_slice\x18\x06 \x01(\bR\bmaySlice\"\xc9\x01\n" +
 	"\x04Part\x12\x17\n" +
 	"\amin_key\x18\x01 \x01(\fR\x06minKey\x12\x17\n" +
 	"\amax_key\x18\x02 \x01(\fR\x06maxKey\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x19\n" +
-	"\bcut_keys\x18\x04 \x03(\fR\acutKeys\"\xa4\x01\n" +
+	"\bcut_keys\x18\x04 \x03(\fR\acutKeys\x12,\n" +
+	"\x06slices\x18\x05 \x03(\v2\x14.tamp.wire.PartSliceR\x06slices\x12*\n" +
+	"\x05slice\x18\x06 \x01(\v2\x14.tamp.wire.PartSliceR\x05slice\"\xe2\x01\n" +
 	"\x06Narrow\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1e\n" +
 	"\n" +
@@ -1139,7 +1206,10 @@ const file_internal_wire_job_proto_rawDesc = "" +
 	"\tsuspected\x18\x04 \x01(\bR\tsuspected\x12\x1d\n" +
 	"\n" +
 	"part_bytes\x18\x05 \x01(\x04R\tpartBytes\x12\x17\n" +
-	"\amay_cut\x18\x06 \x01(\bR\x06mayCut\"\xfd\x02\n" +
+	"\amay_cut\x18\x06 \x01(\bR\x06mayCut\x12\x1b\n" +
+	"\tmay_slice\x18\a \x01(\bR\bmaySlice\x12\x1f\n" +
+	"\vdivide_into\x18\b \x01(\rR\n" +
+	"divideInto\"\xfd\x02\n" +
 	"\bSavedJob\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x04R\x05table\x12\x1c\n" +
@@ -1154,7 +1224,7 @@ const file_internal_wire_job_proto_rawDesc = "" +
 	" \x01(\v2\x12.tamp.wire.TroubleR\atrouble\x12\x14\n" +
 	"\x05merge\x18F \x01(\x04R\x05merge\x12#\n" +
 	"\x04part\x18G \x01(\v2\x0f.tamp.wire.PartR\x04part\x12\x14\n" +
-	"\x05terms\x18H \x01(\x04R\x05terms\"\xd8\x03\n" +
+	"\x05terms\x18H \x01(\x04R\x05terms\"\xa4\x04\n" +
 	"\n" +
 	"SavedMerge\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -1175,7 +1245,9 @@ const file_internal_wire_job_proto_rawDesc = "" +
 	"\vnarrowed_in\x18\x0e \x01(\rR\n" +
 	"narrowedIn\x12\x16\n" +
 	"\x06probes\x18\x14 \x01(\bR\x06probes\x120\n" +
-	"\arewrite\x18\x0f \x01(\x0e2\x16.tamp.wire.RewriteKindR\arewrite\"\xd9\x03\n" +
+	"\arewrite\x18\x0f \x01(\x0e2\x16.tamp.wire.RewriteKindR\arewrite\x12\x1b\n" +
+	"\tmay_slice\x18\x15 \x01(\bR\bmaySlice\x12-\n" +
+	"\x06sliced\x18\x16 \x03(\v2\x15.tamp.wire.SlicedPackR\x06sliced\"\xd9\x03\n" +
 	"\aTrouble\x12\x1a\n" +
 	"\bcounters\x18\x01 \x03(\x04R\bcounters\x12\x1a\n" +
 	"\bfailures\x18\x02 \x01(\rR\bfailures\x12\x18\n" +
@@ -1223,7 +1295,9 @@ var file_internal_wire_job_proto_goTypes = []any{
 	(*Blame)(nil),          // 9: tamp.wire.Blame
 	(*v1.PollRequest)(nil), // 10: tamp.v1.PollRequest
 	(RewriteKind)(0),       // 11: tamp.wire.RewriteKind
-	(v1.ReleaseCause)(0),   // 12: tamp.v1.ReleaseCause
+	(*PartSlice)(nil),      // 12: tamp.wire.PartSlice
+	(*SlicedPack)(nil),     // 13: tamp.wire.SlicedPack
+	(v1.ReleaseCause)(0),   // 14: tamp.v1.ReleaseCause
 }
 var file_internal_wire_job_proto_depIdxs = []int32{
 	10, // 0: tamp.wire.Claim.poll:type_name -> tamp.v1.PollRequest
@@ -1231,16 +1305,19 @@ var file_internal_wire_job_proto_depIdxs = []int32{
 	3,  // 2: tamp.wire.MergeStep.round:type_name -> tamp.wire.MergeRound
 	4,  // 3: tamp.wire.MergeRound.parts:type_name -> tamp.wire.Part
 	11, // 4: tamp.wire.MergeRound.rewrite:type_name -> tamp.wire.RewriteKind
-	8,  // 5: tamp.wire.SavedJob.trouble:type_name -> tamp.wire.Trouble
-	4,  // 6: tamp.wire.SavedJob.part:type_name -> tamp.wire.Part
-	11, // 7: tamp.wire.SavedMerge.rewrite:type_name -> tamp.wire.RewriteKind
-	12, // 8: tamp.wire.Trouble.cause:type_name -> tamp.v1.ReleaseCause
-	9,  // 9: tamp.wire.Trouble.blames:type_name -> tamp.wire.Blame
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	12, // 5: tamp.wire.Part.slices:type_name -> tamp.wire.PartSlice
+	12, // 6: tamp.wire.Part.slice:type_name -> tamp.wire.PartSlice
+	8,  // 7: tamp.wire.SavedJob.trouble:type_name -> tamp.wire.Trouble
+	4,  // 8: tamp.wire.SavedJob.part:type_name -> tamp.wire.Part
+	11, // 9: tamp.wire.SavedMerge.rewrite:type_name -> tamp.wire.RewriteKind
+	13, // 10: tamp.wire.SavedMerge.sliced:type_name -> tamp.wire.SlicedPack
+	14, // 11: tamp.wire.Trouble.cause:type_name -> tamp.v1.ReleaseCause
+	9,  // 12: tamp.wire.Trouble.blames:type_name -> tamp.wire.Blame
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_job_proto_init() }
@@ -1249,6 +1326,7 @@ func file_internal_wire_job_proto_init() {
 		return
 	}
 	file_internal_wire_rewrite_proto_init()
+	file_internal_wire_slice_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

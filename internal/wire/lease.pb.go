@@ -80,9 +80,10 @@ type RareResult struct {
 	Replace   *v1.Replacement `protobuf:"bytes,3,opt,name=replace,proto3" json:"replace,omitempty"`
 	Unchanged bool            `protobuf:"varint,4,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
 	// From level 5.
-	Rebuild     v1.Rebuild  `protobuf:"varint,640,opt,name=rebuild,proto3,enum=tamp.v1.Rebuild" json:"rebuild,omitempty"`
-	Columns     *NewColumns `protobuf:"bytes,720,opt,name=columns,proto3" json:"columns,omitempty"`
-	ReadVersion *uint64     `protobuf:"varint,750,opt,name=read_version,json=readVersion,proto3,oneof" json:"read_version,omitempty"`
+	Rebuild     v1.Rebuild   `protobuf:"varint,640,opt,name=rebuild,proto3,enum=tamp.v1.Rebuild" json:"rebuild,omitempty"`
+	Columns     *NewColumns  `protobuf:"bytes,720,opt,name=columns,proto3" json:"columns,omitempty"`
+	ReadVersion *uint64      `protobuf:"varint,750,opt,name=read_version,json=readVersion,proto3,oneof" json:"read_version,omitempty"`
+	Slice       *SliceResult `protobuf:"bytes,5,opt,name=slice,proto3" json:"slice,omitempty"`
 	// Some of its files are in packs. It then has a fault too, for members that are below level 5.
 	Packed        bool `protobuf:"varint,900,opt,name=packed,proto3" json:"packed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -166,6 +167,13 @@ func (x *RareResult) GetReadVersion() uint64 {
 		return *x.ReadVersion
 	}
 	return 0
+}
+
+func (x *RareResult) GetSlice() *SliceResult {
+	if x != nil {
+		return x.Slice
+	}
+	return nil
 }
 
 func (x *RareResult) GetPacked() bool {
@@ -575,7 +583,7 @@ var File_internal_wire_lease_proto protoreflect.FileDescriptor
 
 const file_internal_wire_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/lease.proto\x12\ttamp.wire\x1a\x19proto/tamp/v1/lease.proto\x1a\x1bproto/tamp/v1/rebuild.proto\"\xbe\x02\n" +
+	"\x19internal/wire/lease.proto\x12\ttamp.wire\x1a\x19internal/wire/slice.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1bproto/tamp/v1/rebuild.proto\"\xec\x02\n" +
 	"\n" +
 	"RareResult\x12\x14\n" +
 	"\x05fault\x18\x01 \x01(\tR\x05fault\x12\x1a\n" +
@@ -584,7 +592,8 @@ const file_internal_wire_lease_proto_rawDesc = "" +
 	"\tunchanged\x18\x04 \x01(\bR\tunchanged\x12+\n" +
 	"\arebuild\x18\x80\x05 \x01(\x0e2\x10.tamp.v1.RebuildR\arebuild\x120\n" +
 	"\acolumns\x18\xd0\x05 \x01(\v2\x15.tamp.wire.NewColumnsR\acolumns\x12'\n" +
-	"\fread_version\x18\xee\x05 \x01(\x04H\x00R\vreadVersion\x88\x01\x01\x12\x17\n" +
+	"\fread_version\x18\xee\x05 \x01(\x04H\x00R\vreadVersion\x88\x01\x01\x12,\n" +
+	"\x05slice\x18\x05 \x01(\v2\x16.tamp.wire.SliceResultR\x05slice\x12\x17\n" +
 	"\x06packed\x18\x84\a \x01(\bR\x06packedB\x0f\n" +
 	"\r_read_version\"e\n" +
 	"\n" +
@@ -656,17 +665,19 @@ var file_internal_wire_lease_proto_goTypes = []any{
 	(*SavedVerdicts)(nil),  // 6: tamp.wire.SavedVerdicts
 	(*v1.Replacement)(nil), // 7: tamp.v1.Replacement
 	(v1.Rebuild)(0),        // 8: tamp.v1.Rebuild
+	(*SliceResult)(nil),    // 9: tamp.wire.SliceResult
 }
 var file_internal_wire_lease_proto_depIdxs = []int32{
 	7, // 0: tamp.wire.RareResult.replace:type_name -> tamp.v1.Replacement
 	8, // 1: tamp.wire.RareResult.rebuild:type_name -> tamp.v1.Rebuild
 	2, // 2: tamp.wire.RareResult.columns:type_name -> tamp.wire.NewColumns
-	0, // 3: tamp.wire.SavedLease.kind:type_name -> tamp.wire.LeaseKind
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	9, // 3: tamp.wire.RareResult.slice:type_name -> tamp.wire.SliceResult
+	0, // 4: tamp.wire.SavedLease.kind:type_name -> tamp.wire.LeaseKind
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_lease_proto_init() }
@@ -674,6 +685,7 @@ func file_internal_wire_lease_proto_init() {
 	if File_internal_wire_lease_proto != nil {
 		return
 	}
+	file_internal_wire_slice_proto_init()
 	file_internal_wire_lease_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

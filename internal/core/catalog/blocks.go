@@ -256,6 +256,7 @@ func (c *Catalog) openTokens() (o table.OpenTokens) {
 			o.Leases = append(o.Leases, l.counter)
 		}
 	}
+	o.Leases = slices.AppendSeq(o.Leases, c.stagedTokens)
 	slices.Sort(o.Leases)
 	c.blocks.byCounter.Scan(func(_ uint64, b *block) bool {
 		for counter := range c.unspentOf(b) {

@@ -23,9 +23,13 @@ func (c *Catalog) noteNeeds(t *Table, before table.Capabilities) {
 		// Their files would escape the check of publishing. The revision stops tokens that a client has yet to spend.
 		c.closeIngests(t)
 		t.state.OptionsRevision = t.state.Revision
+		c.discardStaged(t.merges)
 	}
 	if now.OfWorkers == before.OfWorkers {
 		return
+	}
+	if now.OfWorkers != "" {
+		c.discardStaged(t.merges)
 	}
 	for _, j := range jobsOf(t) {
 		if j.lease != nil && now.OfWorkers != "" {

@@ -79,34 +79,56 @@ func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from Origin) *wire.O
 	case req.InputsHash != 0 && req.InputsHash != in.inputsHash:
 		return invalid("the worker was given other files than the job's inputs, so some machine's memory may be faulty")
 	}
+	if j.Slice() != nil {
+		return c.commitSlice(l, req, in.contents, out, from)
+	}
 	if fault := checkConservation(j, &in.contents, &out, req.Drops); fault != nil && !req.Rare.GetUnchanged() {
 		return fault
 	}
 
+	if c.acceptAttempt(j); req.Rare.GetUnchanged() {
+		c.keepInputs(j)
+		return nil
+	}
+	backlog := t.Backlog()
+	c.replaceInputs(j, in, c.outputsOf(j, req, &in.contents, from), from)
+	c.countMerged(t, backlog, &in.contents, &out)
+	t.state.DeletedRows += req.Drops.Deleted
+	return nil
+}
+
+// acceptAttempt accounts for a result that is sound.
+func (c *Catalog) acceptAttempt(j *Job) {
 	c.reportEnd(j, AttemptEnd{Committed: true})
 	for _, counter := range j.Trouble.GetCounters() {
 		c.verdicts.supersede(counter)
 	}
-	if c.totals.CommittedJobs++; req.Rare.GetUnchanged() {
-		c.keepInputs(j)
+	c.totals.CommittedJobs++
+}
+
+// outputsOf returns the files of a job's result as they will be listed. They last until newFiles is next called.
+func (c *Catalog) outputsOf(j *Job, req *wire.Result, in *contents, from Origin) []File {
+	if req.Runs == "" {
 		return nil
 	}
-	var files []File
-	if out.Files > 0 {
-		flags := runstore.FlagIf(j.mayDropTombstones || in.tombstones == runstore.NoTombstones, runstore.Purged)
-		files = c.newFiles(new(runstore.First(packed)), runstore.Maker{Origin: from, Build: c.numberBuild(t, j.build)}, flags)
-		if j.stampOutputs(files); flags == 0 {
-			markHidingDeleted(j.inputs, files, req.Drops.Overwritten > 0)
-		}
+	run := runstore.First(req.Runs)
+	if _, files := run.Open(); !files.More() {
+		return nil
 	}
-	backlog := t.Backlog()
-	c.replaceInputs(j, in, files, from)
+	flags := runstore.FlagIf(j.mayDropTombstones || in.tombstones == runstore.NoTombstones, runstore.Purged)
+	files := c.newFiles(&run, runstore.Maker{Origin: from, Build: c.numberBuild(j.Table, j.build)}, flags)
+	if j.stampOutputs(files); flags == 0 {
+		markHidingDeleted(j.inputs, files, req.Drops.Overwritten > 0)
+	}
+	return files
+}
+
+// countMerged follows the replacement of some inputs in a table that had this backlog before.
+func (c *Catalog) countMerged(t *Table, backlog uint64, in, out *contents) {
 	c.mergedRuns += backlog - min(backlog, t.Backlog())
 	c.totals.RetiredFiles += in.Files - min(in.Files, out.Files)
 	c.totals.MergedBytes += out.Bytes
 	t.state.MergedBytes += out.Bytes
-	t.state.DeletedRows += req.Drops.Deleted
-	return nil
 }
 
 // replaceInputs ends a job by putting new files in the place of its inputs.

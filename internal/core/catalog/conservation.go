@@ -71,7 +71,7 @@ func checkConservation(j *Job, in, out *contents, drops wire.Drops) *wire.Outcom
 	case out.Files > 0 && (out.minKey < in.minKey || out.maxKey > in.maxKey):
 		return invalid("the outputs have keys outside the inputs' range")
 	case lostDigests(in, out):
-		return invalid("an output has no digest, though every input has one")
+		return invalid(lostDigestsReason)
 	case out.Rows+droppedRows != in.Rows:
 		return invalid("rows do not add up: %d in, %d out and %d dropped", in.Rows, out.Rows, droppedRows)
 	case in.allHave(runstore.HasDigest) && out.allHave(runstore.HasDigest) && out.digest+drops.Digest != in.digest:
@@ -87,6 +87,8 @@ func checkConservation(j *Job, in, out *contents, drops wire.Drops) *wire.Outcom
 func mayRehash(spec *tampv1.TableSpec, in *contents, drops wire.Drops) bool {
 	return table.MergesConvert(spec) || spec.GetFormat() == table.ParquetFormat && drops.ColumnDigest == 0 && !in.allHave(runstore.HasColumnDigest)
 }
+
+const lostDigestsReason = "an output has no digest, though every input has one"
 
 // lostDigests reports whether a result would leave rows that had a digest without one. Outputs may leave
 // out the row digest only where the column digest proves them instead. A merger that knows only row

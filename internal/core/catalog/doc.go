@@ -20,7 +20,7 @@
 //     and a retry can be told what became of the first try.
 //   - A run is held by at most one job or merge. So results for one table commit in any order.
 //   - Every committed file is in exactly one of these: a live run, a dropped run that is not yet tidied, the runs
-//     kept for backups, or the garbage. An object of a closed token that is in none of them is an orphan.
+//     kept for backups, the garbage, or the staged outputs of a merge. An object of a closed token that is in none of them is an orphan.
 //   - Garbage records the time and the last token at its removal. So it outlasts the delete delay and earlier pins.
 //
 // Check verifies the invariants from scratch, and the tests call it after each step.
@@ -30,7 +30,7 @@
 //   - apply.go begins each entry, and hands out its commands. commands.go has their table, and prefetch.go looks ahead at them.
 //   - lease.go, blocks.go and verdicts.go are the life of a token.
 //   - commit.go, ingest.go, producers.go, replace.go and conservation.go judge results.
-//   - job.go, merge.go and trouble.go hold runs for workers.
+//   - job.go, merge.go and trouble.go hold runs for workers. slices.go and staged.go divide a large merge by keys.
 //   - Package runstore holds a table's runs. marks.go drops them.
 //   - Package garbage holds the names of removed files. garbage.go, kept.go, due.go and sweep.go give package collect its facts.
 //   - Package cluster has the rules of the settings and the credentials, and cluster.go applies them.

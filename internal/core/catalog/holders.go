@@ -38,8 +38,9 @@ func (c *Catalog) ClientLeases(table TableID, owner uint64) (all, ofTable, ofOwn
 	return h.total, h.byTable[table], h.byOwner[owner]
 }
 
-// endUploads ends every attempt, ingest and block.
+// endUploads ends every attempt, ingest and block, and discards the outputs that wait for a swap.
 func (c *Catalog) endUploads() {
+	c.discardStaged(c.Merges())
 	c.closeAllBlocks()
 	for _, l := range c.leasesWhere(func(l *lease) bool { return l.kind != wire.LeaseKind_LEASE_KIND_PIN }) {
 		c.abandon(l, &tampv1.ReleaseRequest{Cause: tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK})

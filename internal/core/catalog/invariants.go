@@ -167,19 +167,19 @@ func checkRunsOf(t *table.State) error {
 	return nil
 }
 
-// check verifies that no file is in two of the merge's jobs.
+// check verifies that no file is in two of the merge's jobs, unless those are slices of one pack.
 func (m *Merge) check() error {
-	taken := map[string]bool{}
+	taken := map[string]*Job{}
 	for _, j := range m.jobs {
 		for run := range runstore.Each(j.inputs) {
 			for f := range run.EachFile() {
 				path := m.Table.state.Path(f.Origin, f.Name)
-				if taken[path] {
+				if other := taken[path]; other != nil && (j.Slice() == nil || m.packOf(other) != m.packOf(j)) {
 					return fmt.Errorf("%s is in two of its jobs", path)
 				}
-				taken[path] = true
+				taken[path] = j
 			}
 		}
 	}
-	return nil
+	return m.checkSlices()
 }

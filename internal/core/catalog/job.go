@@ -127,6 +127,8 @@ type AttemptEnd struct {
 	// Why it did not commit. A cancelled attempt counts as handed back.
 	Cause  tampv1.ReleaseCause
 	TookMs int64
+	// Its worker has vanished, or has handed it back.
+	Interrupted bool
 }
 
 // Failed reports whether anything went wrong.
@@ -169,7 +171,7 @@ func (c *Catalog) grant(owner uint64, g *wire.Grant) *wire.Outcome {
 		}
 		delete(c.waiting, j.ID)
 		j.fixTerms()
-	case t.state.CachedSpec.OwnPlanner, g.GetCapability() != t.NeededOfWorkers():
+	case t.state.CachedSpec.OwnPlanner, g.GetCapability() != c.NeededForFirstJob(t, g.GetRound()):
 	case g.GetRound() != nil:
 		j = c.grantFirstPart(t, cell, g)
 	default:
@@ -349,7 +351,7 @@ func (c *Catalog) allJobs() []*Job { return slices.SortedFunc(c.eachJob, byJobID
 func (j *Job) status() func() *tampv1.JobStatus {
 	s := &tampv1.JobStatus{
 		Table: j.Table.state.Spec.GetName(), State: tampv1.JobState_JOB_STATE_WAITING,
-		Job:    &tampv1.Job{Id: uint64(j.ID), Attempt: j.attempts, MayDropTombstones: j.mayDropTombstones, CutKeys: j.part.GetCutKeys(), Merge: uint64(j.merge.ID())},
+		Job:    &tampv1.Job{Id: uint64(j.ID), Attempt: j.attempts, MayDropTombstones: j.mayDropTombstones, CutKeys: j.part.GetCutKeys(), Merge: uint64(j.merge.ID()), Slice: j.Slice().GetSlice()},
 		Worker: j.worker, Build: j.build, Failures: j.Trouble.GetFailures(), LastFailure: j.Trouble.GetReason(),
 	}
 	if j.rewrite() != nil {

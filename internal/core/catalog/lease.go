@@ -194,6 +194,7 @@ func (c *Catalog) describeLease(l *lease) *wire.Outcome {
 	if j := l.job; j != nil {
 		m.job.Id, m.job.Attempt, m.job.MayDropTombstones = uint64(j.ID), j.attempts, j.mayDropTombstones
 		m.job.CutKeys, m.job.Merge, m.job.Rewrite = j.part.GetCutKeys(), uint64(j.merge.ID()), j.describeRewrite()
+		m.job.Slice = j.Slice().GetSlice()
 		_, m.job.WindowSeconds = l.table.HomeOf(j.spans[0].Cell)
 		m.lease.Job, m.lease.Table, m.outcome.PackedInputs = &m.job, j.spec(), j.checkedInputs()
 	}

@@ -20,6 +20,8 @@ import (
 //     merge's rows for those keys, and its outputs may join any of the merge's runs: the oldest, unless that
 //     has no room. If the merge has the cell's oldest run, nothing is left for a tombstone to hide.
 //
+// A large pack may be done as several jobs, its slices: see slices.go.
+//
 // A round's parts share no file, and one round ends before the next begins. At the end, each run that overlaps
 // nothing in the one before it joins that one, which changes the order of no key's rows. Every step leaves
 // a valid listing, so a merge can be given up at any time.
@@ -115,6 +117,7 @@ func (c *Catalog) startMerge(t *Table, cell Cell, positions []Position, first *w
 		Id: uint64(c.lastJob), Table: uint64(t.state.TableID), Partition: cell.Partition, Window: cell.Window, Positions: wire.Convert[uint64](positions),
 		FirstNumber: runs[0].Facts().First, MayDropTombstones: holdsOldest && t.NewestWins(),
 		Purge: first.GetPurge(), MayCut: first.GetMayCut(), Rewrite: first.GetRewrite(),
+		MaySlice: first.GetMaySlice() && c.Level() >= wire.Level5,
 	}
 	var probe runstore.Probe
 	for i := range runs {
@@ -171,7 +174,7 @@ func (c *Catalog) startRound(m *Merge, round *wire.MergeRound) bool {
 	}
 	drafts := c.drafts(m)
 	for i, part := range parts {
-		if (i > 0 && !inOrder(parts[i-1], part)) || c.addPart(m, c.lastJob+1, part, drafts) == nil {
+		if (i > 0 && !inOrder(parts[i-1], part)) || !c.addJobsOf(m, part, drafts) {
 			c.giveUp(m)
 			return false
 		}
@@ -189,8 +192,26 @@ func inOrder(a, b *wire.Part) bool {
 	return string(a.GetMaxKey()) < string(b.GetMinKey())
 }
 
+// addJobsOf makes the job or the slices of a round's part, and reports whether the part is sound.
+func (c *Catalog) addJobsOf(m *Merge, part *wire.Part, drafts []draft) bool {
+	if c.isSliced(part) {
+		return c.addSlicedPack(m, part, drafts)
+	}
+	return part.GetSlice() == nil && c.addPart(m, c.lastJob+1, part, drafts) != nil
+}
+
 // addPart makes the job of a part, or returns nil if the part is not sound.
 func (c *Catalog) addPart(m *Merge, id JobID, part *wire.Part, drafts []draft) *Job {
+	j := m.newPart(id, part, drafts)
+	if j != nil {
+		m.jobs = append(m.jobs, j)
+		c.addJob(j)
+	}
+	return j
+}
+
+// newPart is addPart without entering the job anywhere.
+func (m *Merge) newPart(id JobID, part *wire.Part, drafts []draft) *Job {
 	j := &Job{
 		ID: id, Table: m.Table, merge: m, part: part,
 		mayDropTombstones: m.saved.GetMayDropTombstones() && part.GetPosition() == 0,
@@ -203,8 +224,9 @@ func (c *Catalog) addPart(m *Merge, id JobID, part *wire.Part, drafts []draft) *
 		return nil
 	}
 	j.spans = []Span{{Cell: m.Span().Cell, First: j.positions[0], Last: j.positions[len(j.positions)-1]}}
-	m.jobs = append(m.jobs, j)
-	c.addJob(j)
+	if part.GetSlice() != nil {
+		j.bytes = bytesOfSlice(part.GetSlice(), j.bytes)
+	}
 	return j
 }
 
@@ -224,7 +246,9 @@ func filesOfPart(part *wire.Part, drafts []draft) string {
 		if d.files[first].MinKey < minKey || d.files[end-1].MaxKey > maxKey {
 			return ""
 		}
-		packed = runstore.AppendPartial(packed, d.Place, d.files[first:end])
+		if files := filesReaching(part.GetSlice().GetSlice(), d.files[first:end]); len(files) > 0 {
+			packed = runstore.AppendPartial(packed, d.Place, files)
+		}
 	}
 	return string(packed)
 }
@@ -298,8 +322,11 @@ func (c *Catalog) finishMerge(m *Merge) {
 	c.giveUp(m)
 }
 
-// giveUp ends a merge, and keeps what its parts have committed.
+// giveUp ends a merge, and keeps what its parts have listed. The outputs of slices that wait for a swap become orphans.
 func (c *Catalog) giveUp(m *Merge) {
+	if m.hasStaged() {
+		c.suspects.Insert(m.Table.state.TableID)
+	}
 	for _, j := range slices.Clone(m.jobs) {
 		c.closeAttempt(j)
 		c.endJob(j)

@@ -24,6 +24,7 @@ type scrambler struct {
 	moreWindows int64
 	blobBytes   int
 	joins       bool
+	slices      bool
 }
 
 func pickOne[T any](s *scrambler, from []T) (one T) {
@@ -121,6 +122,11 @@ func (s *scrambler) command() *wire.Command {
 			return cmd
 		}
 	}
+	if s.slices {
+		if cmd := s.sliceCommand(t); cmd != nil {
+			return cmd
+		}
+	}
 	var runs []*tampv1.Run
 	var positions []uint64
 	id, window := uint64(t.state.TableID), t.state.HomeCell(Cell{Window: s.Int64N(2 + s.moreWindows)}).Window
@@ -192,23 +198,27 @@ func (s *scrambler) next() []byte {
 func TestAnyLogAppliesAlikeOnALeaderAndOnAFollowerThatRestarts(t *testing.T) {
 	for seed := range uint64(40) {
 		s := &scrambler{Rand: rand.New(rand.NewPCG(seed, 0)), c: New(0, 1, nil)}
-		follower := New(0, 1, nil)
-		for i := range 600 {
-			entry, err := wire.ReadEntry(s.next())
-			if err == nil {
-				_, err = follower.Replay(&entry)
-			}
-			if err != nil {
-				t.Fatalf("seed %d, entry %d: %v", seed, i, err)
-			}
-			if s.IntN(20) == 0 {
-				if follower = reloaded(t, follower); !bytes.Equal(snapshotOf(t, follower), snapshotOf(t, s.c)) {
-					t.Fatalf("seed %d, entry %d: the replicas differ", seed, i)
-				}
+		s.applyBesideAFollower(t, seed)
+	}
+}
+
+func (s *scrambler) applyBesideAFollower(t *testing.T, seed uint64) {
+	follower := New(0, 1, nil)
+	for i := range 600 {
+		entry, err := wire.ReadEntry(s.next())
+		if err == nil {
+			_, err = follower.Replay(&entry)
+		}
+		if err != nil {
+			t.Fatalf("seed %d, entry %d: %v", seed, i, err)
+		}
+		if s.IntN(20) == 0 {
+			if follower = reloaded(t, follower); !bytes.Equal(snapshotOf(t, follower), snapshotOf(t, s.c)) {
+				t.Fatalf("seed %d, entry %d: the replicas differ", seed, i)
 			}
 		}
-		if s.c.totals.GetCommittedJobs() == 0 {
-			t.Errorf("seed %d committed no job", seed)
-		}
+	}
+	if s.c.totals.GetCommittedJobs() == 0 {
+		t.Errorf("seed %d committed no job", seed)
 	}
 }

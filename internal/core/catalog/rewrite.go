@@ -135,8 +135,11 @@ func (j *Job) RewriteKind() wire.RewriteKind {
 
 // Needs returns the capability that a grant of the job must name, or "".
 func (j *Job) Needs() string {
-	if j.rewrite() != nil {
+	switch {
+	case j.rewrite() != nil:
 		return j.Table.RewriteCapability(j.RewriteKind())
+	case j.Slice() != nil:
+		return j.Table.SliceCapability()
 	}
 	return j.Table.NeededOfWorkers()
 }

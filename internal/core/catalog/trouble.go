@@ -64,7 +64,8 @@ func (c *Catalog) endAttempt(l *lease, why *tampv1.ReleaseRequest) {
 	trouble.Cause = why.GetCause()
 	c.startWait(trouble)
 	c.setTrouble(j, trouble)
-	c.reportEnd(j, AttemptEnd{Cause: why.GetCause()})
+	interrupted := why != nil && (why.GetCause() == tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK || why.GetReason() == expiryReason)
+	c.reportEnd(j, AttemptEnd{Cause: why.GetCause(), Interrupted: interrupted})
 	c.wait(j)
 }
 
@@ -91,7 +92,12 @@ func (j *Job) positionOf(path string) Position {
 // narrow replaces a waiting job by smaller ones, or by one that is quarantined.
 func (c *Catalog) narrow(req *wire.Narrow) *wire.Outcome {
 	j, bad := c.waiting[JobID(req.GetJob())], req.GetQuarantine()
-	if j != nil && req.GetPartBytes() != 0 && !j.SplitsByRuns() {
+	maySlice := req.GetMaySlice() && c.Level() >= wire.Level5
+	switch {
+	case j == nil:
+	case j.Slice() != nil && req.GetDivideInto() != 0:
+		return c.narrowSlice(j, req.GetDivideInto())
+	case req.GetPartBytes() != 0 && (maySlice || !j.SplitsByRuns()):
 		return c.narrowByKeys(j, req)
 	}
 	if j == nil || (bad == 0 && j.Indivisible()) || (bad != 0 && !slices.Contains(j.positions, Position(bad))) {
@@ -150,19 +156,24 @@ func (j *Job) Inputs() []Run { return runsOf(j.inputs) }
 func (c *Catalog) narrowByKeys(j *Job, req *wire.Narrow) *wire.Outcome {
 	m := j.merge
 	if m != nil {
-		c.endJob(j)
+		c.endPart(j)
 	} else {
 		c.cancel(j)
-		if m = c.startMerge(j.Table, j.spans[0].Cell, j.positions, &wire.MergeRound{MayCut: req.GetMayCut()}); m == nil {
+		if m = c.startMerge(j.Table, j.spans[0].Cell, j.positions, &wire.MergeRound{MayCut: req.GetMayCut(), MaySlice: req.GetMaySlice()}); m == nil {
 			return &wire.Outcome{} // An own planner chose runs that are not adjacent.
 		}
 	}
 	m.saved.PartBytes = min(req.GetPartBytes(), cmp.Or(m.saved.GetPartBytes(), math.MaxUint64))
+	c.planAgain(m)
+	return &wire.Outcome{}
+}
+
+// planAgain gives a merge a further round, for files whose job has ended without a commit.
+func (c *Catalog) planAgain(m *Merge) {
 	m.saved.NarrowedIn, m.saved.Ending = m.saved.GetRounds(), false
 	if m.BetweenRounds() {
 		c.observer.RoundEnded(m)
 	}
-	return &wire.Outcome{}
 }
 
 // PieceBytes returns the size of the files into which a merge breaks a large one, to learn of keys at which to cut.
@@ -175,18 +186,20 @@ func PieceBytes(p *tampv1.Policy, partBytes uint64) uint64 {
 }
 
 // splitPart replaces a pack by two with half of its islands each. An island cannot be halved, so each of its
-// files is then rewritten in place, which shows whether one of them is at fault.
+// files is then rewritten in place, which shows whether one of them is at fault. So is each file of a slice.
 func (c *Catalog) splitPart(j *Job) (pieces []*Job) {
 	islands := Islands(runsOf(j.inputs))
 	var parts []*wire.Part
-	if half := len(islands) / 2; half > 0 {
+	if half := len(islands) / 2; half > 0 && j.Slice() == nil {
 		parts = []*wire.Part{PackOf(islands[:half]), PackOf(islands[half:])}
 	} else {
-		for _, f := range islands[0].Files {
-			parts = append(parts, f.InPlace(nil))
+		for i := range islands {
+			for _, f := range islands[i].Files {
+				parts = append(parts, f.InPlace(nil))
+			}
 		}
 	}
-	c.endJob(j)
+	c.endPart(j)
 	drafts := c.drafts(j.merge)
 	for _, part := range parts {
 		pieces = append(pieces, c.addPart(j.merge, c.lastJob+1, part, drafts))

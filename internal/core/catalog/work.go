@@ -92,6 +92,9 @@ func (c *Catalog) workOfResult(packed string) int {
 		if l.job.merge == nil {
 			return 0
 		}
+		if l.job.Slice() != nil {
+			return l.job.workOfSlice()
+		}
 		return workToEdit(l.table.Around(c.spanChangedBy(l.job), 0, nil))
 	} else if l != nil {
 		id = l.table.state.TableID
@@ -129,7 +132,11 @@ func (c *Catalog) workOfRound(table uint64, cell Cell, positions []uint64, round
 		return 0
 	}
 	s := Span{Cell: cell, First: Position(positions[0]), Last: Position(positions[len(positions)-1])}
-	return len(round.GetParts()) + workToUnpack(t.Around(s, 0, nil))
+	work := len(round.GetParts()) + workToUnpack(t.Around(s, 0, nil))
+	for _, part := range round.GetParts() {
+		work += len(part.GetSlices())
+	}
+	return work
 }
 
 func workToUnpack(runs []Run) int { return workOn(runs, filesPerWork) }

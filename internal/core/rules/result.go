@@ -43,7 +43,7 @@ func CheckCommit(req *tampv1.CommitRequest) error {
 			}
 		}
 	}
-	return cmp.Or(checkToken(req.GetToken()), checkReplacement(req),
+	return cmp.Or(checkToken(req.GetToken()), checkReplacement(req), checkSliceResult(req),
 		atMost("the number of files", files, MaxCommitFiles),
 		checkText("the path to replace", req.GetReplaces(), maxPathBytes),
 		checkText("the producer", req.GetProducer(), maxLabelBytes),
@@ -64,6 +64,18 @@ func checkFile(f *tampv1.File) error {
 		return fmt.Errorf("file %q: %w", f.GetPath(), err)
 	}
 	return nil
+}
+
+// MaxDividedInto is the most parts into which one job divides a slice.
+const MaxDividedInto = 256
+
+func checkSliceResult(req *tampv1.CommitRequest) error {
+	for _, key := range req.GetDividingKeys() {
+		if err := atMost("a dividing key's length", len(key), maxKeyBytes); err != nil {
+			return err
+		}
+	}
+	return atMost("the number of dividing keys", len(req.GetDividingKeys()), MaxDividedInto-1)
 }
 
 func checkReplacement(req *tampv1.CommitRequest) error {
@@ -130,6 +142,10 @@ func (p *Packer) Pack(req *tampv1.CommitRequest) string {
 	if packed {
 		r.Rare = cmp.Or(r.Rare, &wire.RareResult{})
 		r.Rare.Packed, r.Rare.Fault = true, FaultOfPacked
+	}
+	if len(req.GetShares())+len(req.GetDividingKeys()) > 0 {
+		r.Rare = cmp.Or(r.Rare, &wire.RareResult{})
+		r.Rare.Slice = &wire.SliceResult{Shares: req.GetShares(), DividingKeys: req.GetDividingKeys()}
 	}
 	// These hold a result of one file, so nothing is allocated for it.
 	var runsSpace, packedSpace [512]byte

@@ -12,6 +12,8 @@ import (
 type Successor struct {
 	// The token that wrote the files.
 	From Origin
+	// From level 5, the slices of a merge replace files together. From is then the least of their tokens, and this packs the others.
+	Also string
 	// A job's files are in one run, which was committed here.
 	At Place
 	// A commit that replaces cells may have thousands of runs, which is too many to name in each record of garbage.
@@ -56,6 +58,9 @@ func AppendSuccessor(b []byte, s Successor) []byte {
 	if s.Rank != 0 {
 		b = binary.AppendUvarint(AppendPlace(b, Place{Position: ranked}), s.Rank)
 	}
+	if s.Also != "" {
+		b = AppendString(AppendPlace(b, Place{Position: ofSlices}), s.Also)
+	}
 	if s.In == nil {
 		return AppendOrigin(AppendPlace(b, s.At), s.From)
 	}
@@ -76,6 +81,12 @@ func (r *Reader) Successor() Successor {
 		s.Rank = rank
 		return s
 	}
+	if at.Position == ofSlices {
+		also := r.Text()
+		s := r.Successor()
+		s.Also = also
+		return s
+	}
 	from := r.Origin()
 	if at.Position < inAllPartitions {
 		return Successor{From: from, At: at}
@@ -92,7 +103,7 @@ func (l *List) LiveFiles(s Successor, visit func(*File)) {
 	search := func(packed string) bool {
 		for run := range Each(packed) {
 			for f := range run.EachFile() {
-				if f.Origin == s.From {
+				if s.Has(f.Origin) {
 					visit(f)
 				}
 			}
@@ -109,7 +120,7 @@ func (l *List) LiveFiles(s Successor, visit func(*File)) {
 // Untouched reports whether a job's files are surely all live: they are a whole run, which no merge in parts has changed.
 func (l *List) Untouched(s Successor) bool {
 	run := l.atOrBefore(s.At)
-	if run.Position != s.At.Position || run.Facts().MadeInParts {
+	if run.Position != s.At.Position || run.Facts().MadeInParts || s.Also != "" {
 		return false
 	}
 	for f := range run.EachFile() {

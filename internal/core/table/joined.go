@@ -101,7 +101,7 @@ func (t *State) successorNow(s runstore.Successor) runstore.Successor {
 func (t *State) searchFor(s runstore.Successor) runstore.Successor {
 	if s.At.Position != 0 && t.IsJoined(s.At.Cell) {
 		cell := s.At.Cell
-		return runstore.Successor{From: s.From, In: &tampv1.Cells{Partition: &cell.Partition, MinWindow: &cell.Window, MaxWindow: &cell.Window}}
+		return runstore.Successor{From: s.From, Also: s.Also, In: &tampv1.Cells{Partition: &cell.Partition, MinWindow: &cell.Window, MaxWindow: &cell.Window}}
 	}
 	return s
 }

@@ -88,7 +88,7 @@ func HasVersionColumn(spec *tampv1.TableSpec) bool {
 func (t *State) SurveyRemoval(run *runstore.Run, f *runstore.File, earlierToo bool) *wire.FoundInputs {
 	cell, token := run.Detached(), f.Origin
 	found := t.inputsOf(earlierToo, func(by runstore.Successor) bool {
-		return by.From == token || earlierToo && t.mayInherit(cell, token, by)
+		return by.Has(token) || earlierToo && t.mayInherit(cell, token, by)
 	})
 	if !t.NewestWins() {
 		return found

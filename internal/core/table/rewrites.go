@@ -16,7 +16,7 @@ const MaxOpenRewrites = 1024
 // A FileOutline is what planning needs to know of a file.
 type FileOutline struct {
 	Position       runstore.Position // Of its run.
-	Bytes          uint64
+	Bytes, Rows    uint64
 	MinKey, MaxKey string
 	PackedBytes    int
 	Tombstones     runstore.Tombstones
@@ -41,7 +41,7 @@ func IslandsOf(runs []runstore.Run, wanted func(runstore.Position, *runstore.Fil
 			unread := len(r.Rest())
 			r.Next(&f)
 			files = append(files, FileOutline{
-				runs[i].Position, f.Bytes, f.MinKey, f.MaxKey, unread - len(r.Rest()), f.TombstoneKind(), wanted != nil && wanted(runs[i].Position, &f),
+				runs[i].Position, f.Bytes, f.Rows, f.MinKey, f.MaxKey, unread - len(r.Rest()), f.TombstoneKind(), wanted != nil && wanted(runs[i].Position, &f),
 			})
 		}
 	}

@@ -142,7 +142,7 @@ func (g *Garbage) Removal(number uint64, r garbage.Record) Removal {
 	if len(removal.Outputs)+len(removal.heirs) == 0 {
 		removal.tagged = g.taggedHeirsOf(r.By)
 	}
-	if removal.OutputsLeft && (len(removal.heirs) == 0 || !g.waitsAfter(number, r.By.From)) {
+	if removal.OutputsLeft && (len(removal.heirs) == 0 || !g.allWaitAfter(number, r.By)) {
 		removal.LastCopy, removal.heirs = true, g.allHeirsOf(r.By)
 	}
 	return removal

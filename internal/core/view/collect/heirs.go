@@ -36,6 +36,16 @@ type lineage struct{ runs, inParts []*descent }
 // A view searches so many records of garbage for outputs. Those that it does not find count as deleted.
 const maxRecordsSearched = 1 << 16
 
+// allWaitAfter is waitsAfter for each token of a successor.
+func (g *Garbage) allWaitAfter(number uint64, by runstore.Successor) bool {
+	for token := range by.Tokens {
+		if !g.waitsAfter(number, token) {
+			return false
+		}
+	}
+	return true
+}
+
 // waitsAfter reports whether a file of a token is in a record of garbage after this one, and so is still in the store.
 func (g *Garbage) waitsAfter(number uint64, token runstore.Origin) bool {
 	if g.lastWaiting == nil {
