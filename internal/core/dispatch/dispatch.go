@@ -7,11 +7,11 @@
 // As entries are applied it notes the cells where a merge may have become possible (cells.go), or will with time
 // (timers.go). It looks at them only to make an offer (offers.go) or to serve a free slot (plan.go), so planning costs
 // the same for each job whatever the size of the table. A slot goes to the table that is furthest behind in its share
-// of time (share.go). There the picker chooses runs (picker.go), and a large merge is divided into jobs (parts.go).
+// of time (share.go). There the picker chooses runs (picker.go), and a large merge is divided into jobs (parts.go, slices.go).
 // A cell with too many runs gets more slots (depth.go), and its writers are slowed (writers.go).
 // Jobs that fail are retried (retries.go) or split (narrowing.go), and workers that keep failing back off (failures.go).
 // Some jobs wait for a worker with more memory (room.go), or one that is known to be sound (witnesses.go), and a slow
-// worker is asked to make way for an idle one (stragglers.go).
+// worker is asked to make way for an idle one (stragglers.go). Where workers are often stopped, jobs are shorter (preemption.go).
 //
 // Invariant: in a merging table that is not being scanned, every merge that the picker would choose is in a cell
 // that is ready or being read, or that a timer or a later scan makes ready in time. So no chance to merge is lost. A cell that is ready may turn
@@ -117,7 +117,9 @@ type format struct {
 	dormantTables
 	// The worker of the last claim honours cut keys. A search goes by it, since the next claim is likely the same.
 	lastClaimCuts bool
+	lastDeclared  []string // Its formats and capabilities.
 	lastCommit    lastCommit
+	lifetimes
 	room
 	testimony
 	stragglers []*straggler

@@ -32,7 +32,9 @@ type engine struct {
 	// How its mergers and writers fall short.
 	ignoresCuts, countsNoTombstones bool
 
-	replaces string // What its next commit replaces.
+	// What its next commit replaces, and has read of shared inputs.
+	replaces string
+	shares   []*tampv1.Share
 
 	ingested, largestJob uint64
 }
@@ -71,7 +73,8 @@ func (e *engine) store(lease *wire.Outcome, rows []row, drops *tampv1.Drops) (by
 		f.MaxKey, f.Rows, f.Bytes, bytes = key, f.Rows+1, f.Bytes+size, bytes+size
 		e.objects[f.Path] = append(e.objects[f.Path], r)
 	}
-	req := &tampv1.CommitRequest{Token: lease.GetLease().GetToken(), Runs: []*tampv1.Run{run}, Drops: drops, Replaces: e.replaces}
+	req := &tampv1.CommitRequest{Token: lease.GetLease().GetToken(), Runs: []*tampv1.Run{run}, Drops: drops, Replaces: e.replaces, Shares: e.shares}
+	e.shares = nil
 	e.apply(&wire.Command{Op: &wire.Command_Result{Result: rules.ResultOf(req)}})
 	return bytes
 }
@@ -96,12 +99,16 @@ func (e *engine) put(keys []int, deletes bool) {
 
 // read merges runs, oldest first.
 func (e *engine) read(runs []*tampv1.Run, dropTombstones bool) ([]row, *tampv1.Drops) {
-	var all, kept []row
+	var all []row
 	for _, run := range runs {
 		for _, f := range run.GetFiles() {
 			all = append(all, e.objects[f.GetPath()]...)
 		}
 	}
+	return e.mergeRows(all, dropTombstones)
+}
+
+func (e *engine) mergeRows(all []row, dropTombstones bool) (kept []row, _ *tampv1.Drops) {
 	slices.SortStableFunc(all, func(a, b row) int { return cmp.Compare(a.key, b.key) })
 	drops := &tampv1.Drops{}
 	for i, r := range all {
@@ -118,6 +125,10 @@ func (e *engine) read(runs []*tampv1.Run, dropTombstones bool) ([]row, *tampv1.D
 }
 
 func (e *engine) finish(job *wire.Outcome) {
+	if job.GetLease().GetJob().GetSlice() != nil {
+		e.finishSlice(job)
+		return
+	}
 	var read uint64
 	for _, run := range inputs(job) {
 		for _, f := range run.GetFiles() {

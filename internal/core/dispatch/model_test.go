@@ -61,6 +61,9 @@ func newModelRun(t *testing.T, seed uint64) *modelRun {
 	r.apply(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: spec}}})
 	m := &modelRun{engine: newEngine(r), random: random}
 	m.ignoresCuts, m.countsNoTombstones = random.IntN(5) == 0, random.IntN(3) == 0
+	if seed%3 != 0 {
+		m.capabilities = []string{"f+slices"}
+	}
 	return m
 }
 

@@ -1,6 +1,8 @@
 package dispatch
 
 import (
+	"cmp"
+
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -30,6 +32,8 @@ func (d *Dispatcher) narrowing(j *catalog.Job) *wire.Narrow {
 	switch handedBack := trouble.GetCause() == tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK; {
 	case handedBack && tooMany(trouble.GetInterruptions(), maxInterruptions):
 		return d.smaller(j)
+	case outgrowsScratch(j):
+		return cmp.Or(d.smaller(j), setLargestApart(j))
 	case handedBack || trouble.GetOutages() > 0:
 		return nil // This attempt says nothing of the job, so it must not confirm those that were doubted.
 	case trouble.GetSuspected() && d.failedOnSoundWorker(j):
@@ -47,7 +51,7 @@ func (d *Dispatcher) narrowing(j *catalog.Job) *wire.Narrow {
 		return setFileApart(j, blames[len(blames)-1], true)
 	case j.Indivisible():
 		return setApart(j, d.failedOnSoundWorker(j))
-	case j.LeaseRanOut() && !j.SplitsByRuns() && (j.Merge() == nil || len(catalog.Islands(j.Inputs())) == 1):
+	case j.LeaseRanOut() && !j.SplitsByRuns() && (j.Merge() == nil || j.Slice() != nil || len(catalog.Islands(j.Inputs())) == 1):
 		// It may outlast its workers. Its files would each pass alone, and then be the same job again.
 		if n := d.smaller(j); n != nil {
 			return n
@@ -84,17 +88,32 @@ func setFileApart(j *catalog.Job, file *wire.Blame, bad bool) *wire.Narrow {
 
 // smaller returns how a job that is too large becomes smaller ones which get its merge further, or nil if none would.
 func (d *Dispatcher) smaller(j *catalog.Job) *wire.Narrow {
-	n := &wire.Narrow{Job: uint64(j.ID), PartBytes: j.Bytes()/partsOfNarrowed + 1, MayCut: d.formatOf(j.Table).lastClaimCuts}
+	if j.Slice() != nil {
+		return smallerSlice(j)
+	}
+	f := d.formatOf(j.Table)
+	n := &wire.Narrow{Job: uint64(j.ID), PartBytes: j.Bytes()/partsOfNarrowed + 1, MayCut: f.lastClaimCuts}
 	if j.SplitsByRuns() {
 		return n
 	}
-	p := partPlanner{policy: j.Table.Spec().GetPolicy(), first: j.Positions()[0], drops: j.MayDropTombstones(), mayCut: n.GetMayCut()}
+	if n.MaySlice = d.declaresSlices(taker{declared: f.lastDeclared}, j.Table) && f.lastDeclared != nil; j.Merge() != nil {
+		n.MaySlice = j.Merge().State().GetMaySlice()
+	}
+	return d.ifItDivides(j, n)
+}
+
+// ifItDivides returns a narrowing by keys, or nil if the rounds that it brings would have the same job again.
+func (d *Dispatcher) ifItDivides(j *catalog.Job, n *wire.Narrow) *wire.Narrow {
+	p := partPlanner{
+		policy: j.Table.Spec().GetPolicy(), first: j.Positions()[0], drops: j.MayDropTombstones(), mayCut: n.GetMayCut(),
+		newestWins: j.Table.NewestWins(), fleet: fleet{maySlice: n.GetMaySlice()},
+	}
 	if m := j.Merge(); m != nil {
 		state := m.State()
 		if state.GetPartBytes() != 0 && state.GetNarrowedIn() != state.GetRounds() && n.GetPartBytes() >= state.GetPartBytes() {
 			return nil // Smaller parts were asked for, and this is what came of it.
 		}
-		p = plannerOf(m)
+		p = d.plannerOf(m)
 		p.mayCut = state.GetMayCut()
 	} else if p.policy.GetOwnPlanner() {
 		return nil

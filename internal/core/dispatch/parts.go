@@ -2,8 +2,8 @@ package dispatch
 
 import (
 	"cmp"
+	"math"
 	"slices"
-	"sort"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
@@ -33,8 +33,9 @@ func cutRounds(runs []catalog.Run) uint64 {
 func fitRound(parts []*wire.Part) []*wire.Part {
 	const framingBytes = 8
 	n := 0
-	for bytes := 0; n < min(len(parts), maxRoundParts); n++ {
-		if bytes += parts[n].SizeVT() + framingBytes; bytes > maxRoundBytes && n > 0 {
+	for bytes, jobs := 0, 0; n < len(parts); n++ {
+		bytes, jobs = bytes+parts[n].SizeVT()+framingBytes, jobs+max(1, len(parts[n].GetSlices()))
+		if (bytes > maxRoundBytes || jobs > maxRoundParts) && n > 0 {
 			break
 		}
 	}
@@ -54,14 +55,16 @@ type partPlanner struct {
 	partBytes uint64
 	// A rewrite takes only the files that it wants: each in place, or else with its island.
 	rewrites, inPlace bool
+	newestWins        bool
+	fleet
 }
 
 // plannerOf returns the planner of a merge's next round.
-func plannerOf(m *catalog.Merge) partPlanner {
+func (d *Dispatcher) plannerOf(m *catalog.Merge) partPlanner {
 	state := m.State()
 	rewrites, inPlace := m.Rewrites()
 	return partPlanner{
-		rewrites: rewrites, inPlace: inPlace,
+		rewrites: rewrites, inPlace: inPlace, newestWins: m.Table.NewestWins(), fleet: d.fleetFor(m.Table, state.GetMaySlice()),
 		policy: m.Table.Spec().GetPolicy(), first: m.Span().First, drops: state.GetMayDropTombstones(), purge: state.GetPurge(),
 		mayCut: state.GetMayCut() && uint64(state.GetRounds()-state.GetNarrowedIn()) < cutRounds(m.Runs()), partBytes: state.GetPartBytes(),
 	}
@@ -69,7 +72,7 @@ func plannerOf(m *catalog.Merge) partPlanner {
 
 func firstPlanner(t *catalog.Table, c *choice, cuts bool) partPlanner {
 	first := c.inputs[0].Place
-	return partPlanner{policy: t.Spec().GetPolicy(), first: first.Position, drops: t.NewestWins() && t.IsOldest(first), purge: c.purge, mayCut: cuts}
+	return partPlanner{policy: t.Spec().GetPolicy(), first: first.Position, drops: t.NewestWins() && t.IsOldest(first), purge: c.purge, mayCut: cuts, newestWins: t.NewestWins()}
 }
 
 func (p *partPlanner) sinks() bool { return p.purge && !p.drops }
@@ -93,10 +96,23 @@ func isSmallJob(t *catalog.Table, c *choice) bool {
 
 // firstRound returns how a merge of the chosen runs begins, or nil if it is just one ordinary job.
 func firstRound(t *catalog.Table, c *choice, cuts bool) *wire.MergeRound {
+	return firstRoundFor(fleet{}, t, c, cuts)
+}
+
+// firstRoundOf is firstRound for the worker that will have its first job.
+func (d *Dispatcher) firstRoundOf(c *choice, by taker) *wire.MergeRound {
+	if t := c.table.Table; !isSmallJob(t, c) {
+		return firstRoundFor(d.fleetFor(t, d.declaresSlices(by, t)), t, c, by.cuts)
+	}
+	return nil
+}
+
+func firstRoundFor(workers fleet, t *catalog.Table, c *choice, cuts bool) *wire.MergeRound {
 	if isSmallJob(t, c) {
 		return nil
 	}
 	runs, p := plainRuns(c.inputs), firstPlanner(t, c, cuts)
+	p.fleet = workers
 	islands := catalog.Islands(runs)
 	var parts []*wire.Part
 	if len(runs) > 1 || c.purge {
@@ -108,12 +124,12 @@ func firstRound(t *catalog.Table, c *choice, cuts bool) *wire.MergeRound {
 	if isOnePack(parts, islands) && !p.sinks() {
 		return nil
 	}
-	return &wire.MergeRound{Parts: parts, Purge: c.purge, MayCut: cuts}
+	return &wire.MergeRound{Parts: parts, Purge: c.purge, MayCut: cuts, MaySlice: workers.maySlice}
 }
 
 // isOnePack reports whether some parts are just one job of all the islands.
 func isOnePack(parts []*wire.Part, islands []coretable.Island) bool {
-	return len(parts) == 1 && parts[0].GetPosition() == 0 &&
+	return len(parts) == 1 && parts[0].GetPosition() == 0 && !hasSlices(parts) &&
 		string(parts[0].GetMinKey()) == islands[0].MinKey && string(parts[0].GetMaxKey()) == islands[len(islands)-1].MaxKey
 }
 
@@ -135,7 +151,7 @@ func (d *Dispatcher) planNextRound() {
 		}
 		state := m.State()
 		round := &wire.MergeRound{Number: state.GetRounds()}
-		p, runs := plannerOf(m), m.Runs()
+		p, runs := d.plannerOf(m), m.Runs()
 		if state.GetRounds() == 0 && d.beginsUncut(m) {
 			p.mayCut = false // A chore has started it, and knows nothing of the workers.
 		}
@@ -245,18 +261,26 @@ func (p *partPlanner) spares(island *coretable.Island) bool {
 	return island.Bytes >= p.policy.GetTargetFileBytes()/2
 }
 
-// jobsIn returns how many jobs' worth some files are, by their bytes or by their metadata. A job can always fill one output.
-func (p *partPlanner) jobsIn(bytes uint64, packedBytes int) float64 {
-	jobBytes := cmp.Or(p.partBytes, max(p.policy.GetFullRunBytes(), p.policy.GetTargetFileBytes()))
-	return max(float64(bytes)/float64(jobBytes), float64(packedBytes)/(rules.MaxJobPackedBytes/2))
+// jobBytes returns the size that a job should have. Unless it has been narrowed, it can fill one output.
+func (p *partPlanner) jobBytes() uint64 {
+	usual := min(p.policy.GetFullRunBytes(), cmp.Or(p.mostJobBytes, math.MaxUint64))
+	return cmp.Or(p.partBytes, max(usual, p.policy.GetTargetFileBytes()))
 }
 
-// cuts divides an island that is too large for one job. It cuts where files begin in the run that has the most of
-// them there, since the key ranges of files are all that is known of how the keys are spread. The cuts are
+// jobsIn returns how many jobs' worth some files are, by their bytes or by their metadata.
+func (p *partPlanner) jobsIn(bytes uint64, packedBytes int) float64 {
+	return max(float64(bytes)/float64(p.jobBytes()), float64(packedBytes)/(rules.MaxJobPackedBytes/2))
+}
+
+// cuts divides an island that is too large for one job, and cannot be sliced. It cuts where files begin in the run that has
+// the most of them there, since the key ranges of files are all that is known of how the keys are spread. The cuts are
 // spacing times as far apart as jobs need.
 func (p *partPlanner) cuts(island *coretable.Island, spacing int) (parts []*wire.Part) {
+	if parts = p.cutsOfBridges(island, spacing); parts != nil {
+		return parts
+	}
 	jobs := p.jobsIn(island.Bytes, island.PackedBytes)
-	if jobs <= 2 || len(island.Files) == 1 {
+	if jobs <= tolerance || len(island.Files) == 1 || p.sliceCount(island) > 0 {
 		return nil
 	}
 	counts, guide := map[catalog.Position]int{}, island.Files[0].Position
@@ -274,24 +298,36 @@ func (p *partPlanner) cuts(island *coretable.Island, spacing int) (parts []*wire
 		}
 		return []*wire.Part{largest.InPlace(nil)}
 	}
-	var keys [][]byte
-	step, seen := spacing*max(1, int(float64(counts[guide])/jobs)), 0
+	keys := startsOfFiles(island, guide, spacing*max(1, int(float64(counts[guide])/jobs)))
 	for _, f := range island.Files {
-		if f.Position == guide {
+		if first, end := keysWithin(&f, keys); first < end {
+			parts = append(parts, f.InPlace(keys[first:end]))
+		}
+	}
+	return parts
+}
+
+// startsOfFiles returns the first key of every so many files that a run has in an island, but not of its first.
+func startsOfFiles(island *coretable.Island, run catalog.Position, step int) (keys [][]byte) {
+	seen := 0
+	for _, f := range island.Files {
+		if f.Position == run {
 			if seen > 0 && seen%step == 0 {
 				keys = append(keys, []byte(f.MinKey))
 			}
 			seen++
 		}
 	}
-	for _, f := range island.Files {
-		first := sort.Search(len(keys), func(i int) bool { return string(keys[i]) > f.MinKey })
-		end := sort.Search(len(keys), func(i int) bool { return string(keys[i]) > f.MaxKey })
-		if first < end {
-			parts = append(parts, f.InPlace(keys[first:end]))
-		}
+	return keys
+}
+
+// packOf returns the part that merges some neighbouring islands. One that is large enough for slices is alone in its pack.
+func (p *partPlanner) packOf(islands []coretable.Island) *wire.Part {
+	part := catalog.PackOf(islands)
+	if count := p.sliceCount(&islands[0]); count > 0 {
+		part.Slices = slicesOf(&islands[0], count)
 	}
-	return parts
+	return part
 }
 
 // packs gathers neighbouring islands into jobs. An island that is spared ends a pack, whose outputs would overlap it.
@@ -304,9 +340,9 @@ func (p *partPlanner) packs(islands []coretable.Island) (parts []*wire.Part) {
 	endBefore := func(end int) {
 		// A lone small file would come out as it went in.
 		if pack := islands[first:end]; slices.ContainsFunc(pack, func(island coretable.Island) bool { return p.frees(&island) }) {
-			parts = append(parts, catalog.PackOf(pack))
+			parts = append(parts, p.packOf(pack))
 		} else if len(pack) > 1 || (len(pack) == 1 && len(pack[0].Files) > 1) {
-			others = append(others, catalog.PackOf(pack))
+			others = append(others, p.packOf(pack))
 		}
 		first, bytes, packedBytes = end, 0, 0
 	}

@@ -17,6 +17,7 @@ const missesForEachGrant = 4
 type taker struct {
 	name        string
 	memoryBytes uint64 // 0 if it does not say.
+	slots       uint32 // The same.
 	cuts        bool
 	declared    []string       // Its formats and capabilities. Nil stands for any worker.
 	tables      string         // The prefix of its pool, if it is in one.
@@ -134,7 +135,7 @@ func (d *Dispatcher) nextOf(t *table, barred jobKind) (choice, bool) {
 func (d *Dispatcher) Plan(claim *wire.Claim, batch int) *wire.Grant {
 	poll := claim.GetPoll()
 	by := taker{
-		name: poll.GetWorker(), memoryBytes: poll.GetMemoryBytes(), cuts: poll.GetHonoursCuts(), tables: poll.GetTables(),
+		name: poll.GetWorker(), memoryBytes: poll.GetMemoryBytes(), slots: poll.GetSlots(), cuts: poll.GetHonoursCuts(), tables: poll.GetTables(),
 		failing: d.failures.workers[poll.GetWorker()], declared: poll.GetFormats(),
 	}
 	_, by.unheard = d.failures.lostAt[poll.GetWorker()]
@@ -146,7 +147,7 @@ func (d *Dispatcher) Plan(claim *wire.Claim, batch int) *wire.Grant {
 			continue
 		}
 		f := d.formats[i]
-		f.lastClaimCuts = by.cuts
+		f.lastClaimCuts, f.lastDeclared = by.cuts, by.declared
 		f.noteRoom(d.now, by)
 		f.connected.note(d.now, by.tables)
 		if by.cuts {
@@ -156,7 +157,7 @@ func (d *Dispatcher) Plan(claim *wire.Claim, batch int) *wire.Grant {
 		for c, ok := d.next(f, by); ok; c, ok = d.next(f, by) {
 			if g := d.take(&c, by); g != nil {
 				g.Session, g.Call, g.Worker, g.Build = claim.GetSession(), claim.GetCall(), poll.GetWorker(), poll.GetBuild()
-				if g.Capability = c.table.NeededOfWorkers(); c.job != nil {
+				if g.Capability = d.catalog.NeededForFirstJob(c.table.Table, g.GetRound()); c.job != nil {
 					g.Capability = c.job.Needs()
 				}
 				d.account(&c, claim, batch)
@@ -178,6 +179,10 @@ func (d *Dispatcher) take(c *choice, by taker) *wire.Grant {
 	if c.job != nil {
 		delete(d.retries.due, c.job.ID)
 		t.removeWaiting(c.job)
+		if n := d.shortening(c.job.Job, by); n != nil {
+			d.narrow(n)
+			return nil
+		}
 		return &wire.Grant{Table: uint64(t.ID()), Job: uint64(c.job.ID)}
 	}
 	positions := make([]catalog.Position, len(c.inputs))
@@ -193,7 +198,7 @@ func (d *Dispatcher) take(c *choice, by taker) *wire.Grant {
 	}
 	t.served(c.cell)
 	d.countTaken(c.cell, len(c.inputs))
-	round := firstRound(t.Table, c, by.cuts)
+	round := d.firstRoundOf(c, by)
 	if round != nil && len(round.GetParts()) == 0 {
 		if c.purge && !t.IsOldest(c.inputs[0].Place) {
 			d.noteSinking(t, plainRuns(c.inputs))

@@ -124,6 +124,7 @@ const (
 	isFailing
 	deletesRows
 	foldsRows
+	isSlice
 	jobKinds
 )
 

@@ -16,17 +16,27 @@ import (
 
 // A rewrite's jobs wait with their table's others, and take their turns as the parts of any merge. When the claim of a worker
 // that lacks their capability finds nothing else there, the table is set aside and offered under that capability's name.
+// Slices need a capability too, and are handled in the same way.
 
-// rewriteJobs gives each kind of rewrite its kind of job.
+// rewriteJobs gives each kind of rewrite its kind of job. A slice has no rewrite.
 var rewriteJobs = [...]jobKind{
-	wire.RewriteKind_REWRITE_KIND_DELETE: deletesRows, wire.RewriteKind_REWRITE_KIND_FOLD: foldsRows,
+	wire.RewriteKind_REWRITE_KIND_NONE: isSlice, wire.RewriteKind_REWRITE_KIND_DELETE: deletesRows, wire.RewriteKind_REWRITE_KIND_FOLD: foldsRows,
 	// Every worker of a table with packs can copy a file out of one, so that is a plain job.
 	wire.RewriteKind_REWRITE_KIND_UNPACK: 0,
 }
 
-func kindOfRewrite(j *catalog.Job) jobKind { return rewriteJobs[j.RewriteKind()] }
+// kindOfRewrite returns 0 for a job that needs no capability of its own.
+func kindOfRewrite(j *catalog.Job) jobKind {
+	if kind := rewriteJobs[j.RewriteKind()]; kind != isSlice || j.Slice() != nil {
+		return kind
+	}
+	return 0
+}
 
 func capabilityFor(t *catalog.Table, rewrite int) string {
+	if rewriteJobs[rewrite] == isSlice {
+		return t.SliceCapability()
+	}
 	return t.RewriteCapability(wire.RewriteKind(rewrite))
 }
 
@@ -46,6 +56,8 @@ func (by taker) undeclaredRewrites(t *catalog.Table) (kinds jobKind) {
 type asideRewrites struct {
 	capability string
 	tables     []*table
+	// For how long no worker that declares it has asked, as of some time. See giveUpWithoutSlicers.
+	unasked, countedAt time.Duration
 }
 
 // setRewritesAside notes a table that leaves the queue while it has such jobs.
@@ -59,7 +71,7 @@ func (d *Dispatcher) setRewritesAside(t *table) {
 		}
 		f, capability := t.format, capabilityFor(t.Table, rewrite)
 		if i := slices.IndexFunc(f.forRewriters, func(a *asideRewrites) bool { return a.capability == capability }); i < 0 {
-			f.forRewriters = append(f.forRewriters, &asideRewrites{capability, []*table{t}})
+			f.forRewriters = append(f.forRewriters, &asideRewrites{capability, []*table{t}, 0, d.now})
 		} else if aside := f.forRewriters[i]; !slices.Contains(aside.tables, t) {
 			aside.tables = append(aside.tables, t)
 		}
@@ -70,6 +82,7 @@ func (d *Dispatcher) setRewritesAside(t *table) {
 func (f *format) bringRewritesBack(by *taker) {
 	f.forRewriters = slices.DeleteFunc(f.forRewriters, func(aside *asideRewrites) bool {
 		if slices.Contains(by.declared, aside.capability) {
+			aside.unasked = 0
 			if t := popFirst(&aside.tables); t.ready.jobs > 0 {
 				t.enqueue()
 				by.broughtBack = t

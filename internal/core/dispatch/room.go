@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // The memory that a job needs depends on what is in its files, so only a worker can tell. One that has too little hands the
@@ -24,15 +25,17 @@ const (
 // room is a format's part in that.
 type room struct {
 	needRoom *choosyJobs
-	// The latest claim of each worker that declares its memory.
+	// The latest claim of each worker that declares its memory or its slots.
 	claims map[string]roomClaim
 	// The most memory among those that were alive at that time, and among all.
 	liveBytes, mostBytes uint64
+	slots                int // Of all of them together.
 	surveyedAt           time.Duration
 }
 
 type roomClaim struct {
 	bytes uint64
+	slots uint32
 	at    time.Duration
 }
 
@@ -49,8 +52,8 @@ func (r *room) noteRoom(now time.Duration, by taker) {
 	if r.claims == nil {
 		r.claims = map[string]roomClaim{}
 	}
-	if by.memoryBytes != 0 {
-		r.claims[by.name] = roomClaim{by.memoryBytes, now}
+	if by.memoryBytes != 0 || by.slots != 0 {
+		r.claims[by.name] = roomClaim{by.memoryBytes, by.slots, now}
 	}
 }
 
@@ -64,8 +67,9 @@ func (d *Dispatcher) surveyRoom(r *room) {
 		return
 	}
 	r.forgetClaims(d.now)
-	r.liveBytes, r.mostBytes, r.surveyedAt = 0, 0, d.now
+	r.liveBytes, r.mostBytes, r.slots, r.surveyedAt = 0, 0, 0, d.now
 	for _, c := range r.claims {
+		r.slots += int(c.slots)
 		if r.mostBytes = max(r.mostBytes, c.bytes); (d.now - c.at).Milliseconds() < int64(d.catalog.Settings().GetLeaseMs()) {
 			r.liveBytes = max(r.liveBytes, c.bytes)
 		}
@@ -111,6 +115,20 @@ func (d *Dispatcher) narrowingForRoom(w *roomWait) *wire.Narrow {
 	if w.smallest = true; w.format.mostBytes >= w.needsMemory {
 		return nil
 	}
-	largest := slices.MaxFunc(w.Inputs(), func(a, b catalog.Run) int { return cmp.Compare(a.Bytes, b.Bytes) })
-	return cmp.Or(d.smaller(w.Job), setFileApart(w.Job, &wire.Blame{Position: uint64(largest.Position)}, false))
+	return cmp.Or(d.smaller(w.Job), setLargestApart(w.Job))
+}
+
+func setLargestApart(j *catalog.Job) *wire.Narrow {
+	largest := slices.MaxFunc(j.Inputs(), func(a, b catalog.Run) int { return cmp.Compare(a.Bytes, b.Bytes) })
+	return setFileApart(j, &wire.Blame{Position: uint64(largest.Position)}, false)
+}
+
+// outgrowsScratch reports whether a job has been handed back for want of disk so often that no worker is likely to have enough.
+// Workers do not declare their disks. One that has needed more memory was last given to workers that have it, so it gets more tries.
+func outgrowsScratch(j *catalog.Job) bool {
+	trouble, tries := j.Trouble, uint32(freeRetries)
+	if trouble.GetNeedsMemoryBytes() != 0 {
+		tries = maxStrikes
+	}
+	return trouble.GetCause() == tampv1.ReleaseCause_RELEASE_CAUSE_NO_ROOM && trouble.GetOutages() >= tries && !trouble.GetQuarantined()
 }

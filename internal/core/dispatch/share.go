@@ -193,6 +193,7 @@ func (d *Dispatcher) AttemptEnded(j *catalog.Job, end catalog.AttemptEnd) {
 		took = max(took, failureCharge)
 	}
 	t.correct(took)
+	t.format.noteAttempt(d.now, j, end)
 	if d.dueCut(t) != nil {
 		t.enqueue() // That may have been the last cutter.
 	}

@@ -48,6 +48,7 @@ func (d *Dispatcher) giveUpWithoutCutters() {
 		}
 	}
 	d.waitingForCutters = nil
+	d.giveUpWithoutSlicers()
 }
 
 // giveUpCuts ends a table's merges that wait in vain, up to the first that does not.
@@ -58,11 +59,18 @@ func (d *Dispatcher) giveUpCuts(t *table) {
 			if !d.waitsInVain(t.format, w) {
 				return
 			}
-			cancel := &tampv1.CancelJobRequest{Table: t.Spec().GetName(), Job: uint64(w.ID)}
-			ended, d.decisions = w.Merge(), append(d.decisions, &wire.Command{Op: &wire.Command_CancelJob{CancelJob: cancel}})
+			ended = w.Merge()
+			d.cancel(t, w)
 		}
 		delete(d.retries.due, w.ID)
 	}
+}
+
+// cancel gives up the merge of a waiting part.
+func (d *Dispatcher) cancel(t *table, w *waitingJob) {
+	delete(d.retries.due, w.ID)
+	cancel := &tampv1.CancelJobRequest{Table: t.Spec().GetName(), Job: uint64(w.ID)}
+	d.decisions = append(d.decisions, &wire.Command{Op: &wire.Command_CancelJob{CancelJob: cancel}})
 }
 
 func (d *Dispatcher) waitsInVain(f *format, w *waitingJob) bool {
