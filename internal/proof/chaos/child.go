@@ -173,7 +173,7 @@ func rotated(addresses []string, by int) []string {
 	return slices.Concat(addresses[by:], addresses[:by])
 }
 
-// A cutter is a merger that says it honours cut keys and deletes rows, as format.Merger does.
+// A cutter is a merger that says it honours cut keys, deletes rows and takes slices, as format.Merger does.
 type cutter struct {
 	worker.Merger
 	capabilities []string
@@ -192,7 +192,12 @@ func (c *child) merger(f format.Format) worker.Merger {
 }
 
 func (c *child) cutter(plain worker.Merger) cutter {
-	return cutter{plain, []string{c.Plan.Name + "+delete", c.Plan.parquetName() + "+delete"}}
+	capabilities := []string{c.Plan.Name + "+delete", c.Plan.parquetName() + "+delete"}
+	// The second worker takes no slices, like the last release's, so the merges that it begins are cut.
+	if c.Index != 1 {
+		capabilities = append(capabilities, c.Plan.Name+tampv1.SlicesCapability)
+	}
+	return cutter{plain, capabilities}
 }
 
 // merge spends part of its time before it reads and the rest after it uploads, so that a zombie can be caught at either.

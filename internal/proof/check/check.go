@@ -7,7 +7,7 @@
 // Add only sorts events by token, table and object (record.go). Finish then works in four steps:
 //
 //  1. For each token it works out how long the lease was surely open, and what it may have committed (lease.go,
-//     blocks.go, endings.go). Every answer must fit that.
+//     blocks.go, slices.go, endings.go). Every answer must fit that.
 //  2. It replays each table's results in order of version, and every listing must match (lineage.go, listing.go, rows.go).
 //  3. It holds each delete, and the last inventory, against the files that were still needed (store.go, converge.go).
 //  4. It times starts, reassignments and commits, allowing for the recorded faults (timing.go, ready.go, past.go).
@@ -103,6 +103,8 @@ type Checker struct {
 	imports     []*lease
 	blocks      []*lease
 	failures    []failure
+	packs       []*pack
+	hasSlicers  bool
 	// overridden is when an override was first asked for.
 	overridden time.Duration
 	scratch    []byte
@@ -142,6 +144,7 @@ func (c *Checker) Finish() *Report {
 			c.resolve(l)
 		}
 	}
+	c.resolvePacks()
 	for _, l := range c.leaseOrder {
 		if l.replacement {
 			l.becomeAttempt()
@@ -150,6 +153,7 @@ func (c *Checker) Finish() *Report {
 	}
 	c.resolveImports()
 	c.resolveJobs()
+	c.resolvePackEndings()
 	for _, l := range c.leaseOrder {
 		c.checkVerdicts(l)
 		c.checkReservation(l)

@@ -81,8 +81,8 @@ func (c *Checker) checkRewriting(t *table, in *cell) {
 		size := totalOf(a.files).bytes
 		received, smallest = received+size, min(smallest, size)
 	}
-	for _, l := range t.attempts[in.key] {
-		if l.applied {
+	for _, l := range slices.Concat(t.attempts[in.key], c.wholes()) {
+		if l.applied && l.table == t && l.inputRuns[0].cell == in.key {
 			merged += totalOf(l.inputs).bytes
 		}
 	}

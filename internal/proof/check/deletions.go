@@ -138,8 +138,9 @@ func (l *lease) leavesInputs() bool { return l.result != nil && l.result.unchang
 
 // replacers returns the takers that may have taken the file away.
 func (f *file) replacers() []*lease {
-	if !slices.ContainsFunc(f.takers, (*lease).leavesInputs) {
+	leavesIt := func(l *lease) bool { return l.leavesInputs() || l.slice != nil }
+	if !slices.ContainsFunc(f.takers, leavesIt) {
 		return f.takers
 	}
-	return slices.DeleteFunc(slices.Clone(f.takers), (*lease).leavesInputs)
+	return append(slices.DeleteFunc(slices.Clone(f.takers), leavesIt), f.wholeTakers...)
 }

@@ -17,7 +17,7 @@ const strikesForQuarantine = 5
 // resolveJobs works out from when others may have ended each job. It needs to know what every result may have committed.
 func (c *Checker) resolveJobs() {
 	for _, l := range c.leaseOrder {
-		if l.kind != attempt || l.certain || len(l.inputs) == 0 {
+		if l.kind != attempt || l.certain && l.slice == nil || len(l.inputs) == 0 {
 			continue
 		}
 		l.taken = min(l.taken, c.inputsTakenFrom(l), c.endedByRemovalFrom(l), c.endedByRebuildFrom(l), l.endedByDeletionFrom())

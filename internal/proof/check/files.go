@@ -34,6 +34,9 @@ type file struct {
 
 	// Set by Finish.
 
+	// The stand-ins for the packs whose slices may have replaced the file.
+	wholeTakers []*lease
+
 	// The result that may have committed the file, and which of its runs the file was in.
 	maker      *lease
 	runIndex   int

@@ -60,6 +60,7 @@ type lease struct {
 	merge   *merge
 	mergeID uint64
 	hasCuts bool
+	slice   *slice
 	// capability follows the format in what a rewrite's worker must declare.
 	capability string
 	// inputs holds the files of inputRuns.
@@ -149,9 +150,11 @@ func (c *Checker) resolve(l *lease) {
 	if l.acknowledged.answered() {
 		c.report.Acknowledged++
 	}
-	l.adoptOutputs()
-	for _, out := range l.result.files {
-		out.cut = c.firstCut(l.table, out, l.result.first.sent)
+	if l.slice == nil {
+		l.adoptOutputs()
+		for _, out := range l.result.files {
+			out.cut = c.firstCut(l.table, out, l.result.first.sent)
+		}
 	}
 	if s := l.result.step; l.kind == attempt {
 		l.table.jobs[l.job] = append(l.table.jobs[l.job], l)
@@ -404,6 +407,7 @@ func (c *Checker) checkReservation(l *lease) {
 			checked = old
 			c.verified("reassignments")
 			switch {
+			case old.slice != nil && c.checkAfterSlice(old, l, input):
 			case old.leavesInputs() && max(old.result.first.sent, old.lastOpen.sent) <= l.granted.received:
 			case old.certain:
 				c.violate(4, "input granted twice", by(old.result.first, l.granted), "%v holds %v, which %v replaced", l.token, input, old.token)

@@ -194,7 +194,9 @@ func (c *Checker) addGrant(at stamp, kind leaseKind, tableName string, answer *t
 	job := granted.GetJob()
 	l.job, l.attempt, l.mayDropTombstones = job.GetId(), job.GetAttempt(), job.GetMayDropTombstones()
 	l.hasCuts, l.rewrites = len(job.GetCutKeys()) > 0, job.GetRewrite() != nil
-	if job.GetRewrite().GetFold() != nil {
+	if l.slice = sliceOf(job.GetSlice()); l.slice != nil {
+		l.capability = tampv1.SlicesCapability
+	} else if job.GetRewrite().GetFold() != nil {
 		l.capability = "+fold"
 	} else if l.rewrites {
 		l.capability = "+delete"

@@ -21,6 +21,7 @@ type result struct {
 	readVersion *uint64
 	// unchanged is set if the inputs stay.
 	unchanged bool
+	sliced
 
 	// Set by Finish.
 	first stamp
@@ -36,7 +37,7 @@ func (c *Checker) result(l *lease, request *tampv1.CommitRequest) *result {
 		drops: drops{d.GetOverwritten(), d.GetTombstones(), d.GetDeleted(), d.GetDigest(), d.GetColumnDigest()},
 		step:  step{request.GetProducer(), request.GetSequence()},
 		swap:  c.swapOf(l, request.GetReplace()),
-		first: stamp{sent: never}, unchanged: request.GetUnchanged(), readVersion: request.ReadVersion,
+		first: stamp{sent: never}, unchanged: request.GetUnchanged(), readVersion: request.ReadVersion, sliced: slicedOf(request),
 	}
 	for _, sent := range request.GetRuns() {
 		run := c.run(sent.GetFiles())
@@ -45,7 +46,7 @@ func (c *Checker) result(l *lease, request *tampv1.CommitRequest) *result {
 	}
 	for _, u := range l.uses {
 		if old := u.result; old != nil && old.sameOutputs(r) && slices.Equal(old.cells, r.cells) && old.drops == r.drops && old.unchanged == r.unchanged &&
-			old.step == r.step && (old.swap == nil) == (r.swap == nil) {
+			old.step == r.step && (old.swap == nil) == (r.swap == nil) && old.equal(r.sliced) {
 			return old
 		}
 	}
@@ -99,9 +100,19 @@ func (l *lease) flawOf(r *result) string {
 		}
 		return ""
 	}
-	in, out := totalOf(l.inputs), totalOf(r.files)
-	dropped := r.drops.overwritten + r.drops.tombstones + r.drops.deleted
+	if l.slice != nil && l.slice.divideInto != 0 {
+		return l.slice.flawOfDivision(r)
+	}
+	return l.flawOfRows(r)
+}
+
+// flawOfRows compares an attempt's outputs and drops with its inputs.
+func (l *lease) flawOfRows(r *result) string {
+	in, flaw := l.readOf(r)
+	out, dropped := totalOf(r.files), r.drops.overwritten+r.drops.tombstones+r.drops.deleted
 	switch {
+	case flaw != "":
+		return flaw
 	case len(r.runs) > 1 || r.step != (step{}):
 		return "an attempt gives more than one run, or a producer"
 	case out.files > 0 && (out.minKey < in.minKey || out.maxKey > in.maxKey):

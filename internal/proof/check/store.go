@@ -223,8 +223,8 @@ func (c *Checker) checkInventory(inv inventory) {
 			c.violate(11, "garbage left", by(inv.stamp), "%s is not live, and is still in the store", path)
 		}
 	}
-	for _, l := range slices.Concat(c.leaseOrder, c.imports) {
-		if !l.certain || l.kind == pin {
+	for _, l := range slices.Concat(c.leaseOrder, c.imports, c.wholes()) {
+		if !l.certain || l.kind == pin || l.slice != nil {
 			continue
 		}
 		for _, f := range l.result.files {

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sort"
+	"strings"
 	"time"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -130,6 +131,7 @@ func (c *Checker) clientFailed(client string, from, to time.Duration) bool {
 
 func (c *Checker) addPoll(at stamp, client string, poll *tampv1.PollRequest, answer *tampv1.Answer) {
 	code := answer.GetRefusal().GetCode()
+	c.hasSlicers = c.hasSlicers || slices.ContainsFunc(poll.GetCapabilities(), func(name string) bool { return strings.HasSuffix(name, tampv1.SlicesCapability) })
 	if answer.GetLease() != nil || code == tampv1.RefusalCode_REFUSAL_CODE_NO_JOB {
 		c.idle = append(c.idle, idlePoll{at, client, slices.Concat(poll.GetFormats(), poll.GetCapabilities()), poll.GetHonoursCuts()})
 	}
@@ -188,6 +190,9 @@ func (c *Checker) checkTimeBounds() {
 			c.checkStart(9, room, l, ready.cause, ready.at, l)
 		}
 		if l.result == nil {
+			if c.mayHaveBeenShortened(l) {
+				room = rooms[ability{l.table.spec.GetFormat() + tampv1.SlicesCapability, l.mayNeedCuts()}]
+			}
 			c.checkRetry(room, l)
 		}
 	}
@@ -208,7 +213,7 @@ func (c *Checker) checkRetry(room waitingRoom, l *lease) {
 	}
 	switch {
 	case l.mayBeSuspected():
-	case l.mayHaveBeenSplitForSize():
+	case l.mayHaveBeenSplitForSize(), c.mayHaveBeenShortened(l):
 		c.checkSplit(room, l, cause, due)
 	// The second failure of a job that has been split is its last.
 	case l.attempt == 1 || c.quarantineFrom(l) > due+startBound:
@@ -272,7 +277,7 @@ func (l *lease) successor() *lease { return l.nextTakerOf(l.inputs[:1]) }
 func (l *lease) nextTakerOf(files []*file) (next *lease) {
 	for _, f := range files {
 		for _, other := range f.takers {
-			if other.follows(l) && (next == nil || next.follows(other)) {
+			if other.follows(l) && other.slice.meets(l.slice) && (next == nil || next.follows(other)) {
 				next = other
 			}
 		}

@@ -42,6 +42,8 @@ type plan struct {
 	keyShape  keyShape
 	// In a cutting run, some workers honour cut keys.
 	cutting bool
+	// In a slicing run, some of those take slices too.
+	slicing bool
 	// In a run with blocks, writers take tokens ahead of time.
 	blocks bool
 	// In a replacing run, a writer replaces cells that it has read.
@@ -91,6 +93,7 @@ func (w *world) drawPlan() *plan {
 	}
 	p.shipping, p.choreSpeed, p.genesis.Settings.ShipEveryMs = w.drawShipping(), 20, pick[uint64](w, 5000, 5000, 40_000)
 	p.pages = rand.New(rand.NewPCG(p.genesis.ClusterId, 0))
+	p.slicing = p.genesis.ClusterId%3 != 0
 	p.overrides, p.archiving = w.oneIn(6), w.oneIn(2)
 	p.genesis.Settings.BackupsKept = pick[uint32](w, 1, 2)
 	// Only a busy run has enough results for a percentile, or for verdicts to be forgotten.

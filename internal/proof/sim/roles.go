@@ -136,7 +136,7 @@ const busy = time.Duration(-1)
 func (c *client) poll(slot int, formats []string) {
 	again := func() { c.poll(slot, formats) }
 	request := &tampv1.PollRequest{Formats: formats, Worker: c.name, WaitMs: pick[uint64](c.world, 500, 5000, 5000), HonoursCuts: c.build.claimsCuts}
-	request.MemoryBytes, request.Capabilities = c.memoryBytes(), c.capabilities()
+	request.MemoryBytes, request.Capabilities = c.memoryBytes(), append(c.capabilities(), c.sliceCapabilities(formats)...)
 	c.call(&tampv1.Call{Request: &tampv1.Call_Poll{Poll: request}}, func(a *tampv1.Answer) {
 		switch lease := a.GetLease(); {
 		case lease == nil:
@@ -197,6 +197,10 @@ func (h *holder) attempt() {
 			}
 		}
 	}
+	if job.GetSlice() != nil {
+		h.attemptSlice(s)
+		return
+	}
 	h.workAtOwnPace(len(rows), func() { h.finish(h.rewrite(rows)) })
 }
 
@@ -221,7 +225,7 @@ func merge(lease *tampv1.Lease, rows []*check.Row) (kept []*check.Row, drops *ta
 }
 
 func (h *holder) finish(rows []*check.Row, drops *tampv1.Drops) {
-	u, request := h.newUpload(), &tampv1.CommitRequest{Drops: drops, InputsHash: h.lease.GetJob().InputsHash()}
+	u, request := h.newUpload(), &tampv1.CommitRequest{Drops: drops, InputsHash: h.lease.GetJob().InputsHash(), Shares: h.shares}
 	switch {
 	case h.plan.erasing && h.findsNoDeletedRow() && h.oneIn(2):
 		h.reach("a rewrite leaves its inputs")

@@ -61,6 +61,8 @@ type store struct {
 	lost map[string]*object
 	// sole holds the inputs of those jobs, which are the only copy of their rows until then, with the jobs' outputs.
 	sole map[string][]string
+	// badStaged holds the lease of each such output of a slice, until it is seen in a listing.
+	badStaged map[string]*tampv1.Lease
 	// rebuilt holds the lost outputs for which a rebuild with the same rows has been sent.
 	rebuilt map[string]bool
 	// foreign are objects that Tamp did not name.
@@ -91,7 +93,7 @@ func (u *universe) addStore(address *tampv1.Store) *store {
 	s := &store{
 		universe: u, address: address, promises: newPromises(), heads: map[uint32]*link{}, written: map[*link]bool{}, had: map[string]bool{}, lapsed: map[backup.ID]bool{},
 		objects: map[string]*object{}, lost: map[string]*object{}, sole: map[string][]string{}, rebuilt: map[string]bool{}, cameBack: map[string]bool{},
-		imported: map[string]uint64{}, released: map[string]bool{}, own: map[string][]byte{}, inDoubt: map[string]bool{},
+		imported: map[string]uint64{}, released: map[string]bool{}, own: map[string][]byte{}, inDoubt: map[string]bool{}, badStaged: map[string]*tampv1.Lease{},
 	}
 	u.stores = append(u.stores, s)
 	return s
@@ -150,10 +152,21 @@ func (w *world) startStore() {
 
 func (s *store) paths() []string { return slices.Sorted(maps.Keys(s.objects)) }
 
+// protectInputs follows the commit of outputs that are lost or damaged. Those of a slice matter only once a listing has had them.
 func (s *store) protectInputs(lease *tampv1.Lease, outputs []string) {
+	if lease.GetJob().GetSlice() == nil {
+		s.makeSole(lease, outputs)
+		return
+	}
+	for _, path := range outputs {
+		s.badStaged[path] = lease
+	}
+}
+
+func (s *store) makeSole(lease *tampv1.Lease, outputs []string) {
 	for _, run := range lease.GetJob().GetInputs() {
 		for _, f := range run.GetFiles() {
-			s.sole[f.GetPath()] = outputs
+			s.sole[f.GetPath()] = append(s.sole[f.GetPath()], outputs...)
 		}
 	}
 }
@@ -162,6 +175,11 @@ func (s *store) protectInputs(lease *tampv1.Lease, outputs []string) {
 func (w *world) noteLostOutputs(listing *check.Read) {
 	for _, run := range listing.GetRuns() {
 		for _, f := range run.GetFiles() {
+			if lease := w.store.badStaged[f.GetPath()]; lease != nil {
+				w.reach("a slice's missing output is listed")
+				w.store.makeSole(lease, []string{f.GetPath()})
+				delete(w.store.badStaged, f.GetPath())
+			}
 			if o := w.store.lost[f.GetPath()]; o != nil {
 				if run.GetPosition() < o.listedAt {
 					w.reach("missing output moved")
@@ -180,6 +198,7 @@ func (w *world) mendStore() {
 	}
 	clear(s.lost)
 	clear(s.sole)
+	clear(s.badStaged)
 	for _, o := range s.objects {
 		o.damaged, o.poison = false, false
 	}
