@@ -19,6 +19,9 @@ type policyFlags struct {
 	shrink   uint64
 	flushGap time.Duration
 	noCuts   bool
+	noSlices bool
+	// How often the preempted stream stops half of its workers.
+	preemptEvery time.Duration
 }
 
 var policy = scenario{
@@ -32,6 +35,8 @@ var policy = scenario{
 		f.Uint64Var(&p.shrink, "shrink", 64, "divide the sizes of files, runs and cells, and the policy's limits, by this")
 		f.DurationVar(&p.flushGap, "flush-gap", 25*time.Millisecond, "time between two flushes of the overwriting streams")
 		f.BoolVar(&p.noCuts, "no-cuts", false, "use workers that do not honour cut keys")
+		f.BoolVar(&p.noSlices, "no-slices", false, "use workers that take no slices, so that large merges are cut")
+		f.DurationVar(&p.preemptEvery, "preempt-every", 30*time.Second, "time between two stops of half the workers, in the preempted streams")
 	},
 	check: func(c *config) error {
 		if c.cluster != "" {
@@ -83,6 +88,12 @@ var streams = map[string]func(*play, context.Context) error{
 	"late-row":          (*play).lateRow,
 	"ten-runs":          func(p *play, ctx context.Context) error { return p.tenRuns(ctx, targetFileBytes) },
 	"ten-files":         func(p *play, ctx context.Context) error { return p.tenRuns(ctx, 2*fullRunBytes) },
+	"large-cell":        (*play).largeCell,
+	"preempted":         func(p *play, ctx context.Context) error { return p.preempted(ctx, false) },
+	"preempted-killed":  func(p *play, ctx context.Context) error { return p.preempted(ctx, true) },
+	"live-flushes":      (*play).liveFlushes,
+	"late-scattered":    func(p *play, ctx context.Context) error { return p.lateRows(ctx, lateFlushes) },
+	"late-recent":       func(p *play, ctx context.Context) error { return p.lateRows(ctx, 5) },
 	"short-jobs":        func(p *play, ctx context.Context) error { return p.shortJobs(ctx, true) },
 	"short-jobs-apart":  func(p *play, ctx context.Context) error { return p.shortJobs(ctx, false) },
 	"live-table":        (*play).liveTable,

@@ -15,7 +15,7 @@ func TestPolicyStreamsRunAndVerify(t *testing.T) {
 	uneven, _ := streams["uneven-300"].(map[string]any)
 	ten, _ := streams["ten-runs"].(map[string]any)
 	// How far the merges have come depends on the machine, but not that rows were merged and read back.
-	if fields["verified"] != true || uneven["digit_sum"] != 3.0 || uneven["rewrite"] == 0.0 || ten["rewrite"] == nil {
+	if fields["verified"] != true || uneven["digit_sum"] != 3.0 || uneven["rewrite"] == 0.0 || ten["rewrite"] == nil || ten["rewrite"].(float64) > 1.05 {
 		t.Errorf("the report is %v", fields)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -42,6 +43,7 @@ type play struct {
 	tables  []*playTable
 	byName  sync.Map
 	figures figures
+	traffic traffic
 
 	workers sync.WaitGroup
 	stop    context.CancelFunc
@@ -63,12 +65,16 @@ type playTable struct {
 	id   uint64
 	// jobTime is added to each of its jobs. It may be nil.
 	jobTime func() time.Duration
+	// So is this for each full run's worth of bytes that the job writes.
+	timeOfFullRun time.Duration
 
 	mu     sync.Mutex
 	stamps map[playKey]uint64 // Each value starts with its ingest's stamp.
 
-	lastStamp, ingested, merged, read, largestJob, jobs atomic.Uint64
-	lastCommit                                          atomic.Int64 // In Unix nanoseconds.
+	lastStamp, ingested, merged, largestJob, jobs atomic.Uint64
+	// The time that slots have spent on attempts that ended with a result, and on those that were stopped.
+	busy, lost atomic.Int64
+	lastCommit atomic.Int64 // In Unix nanoseconds.
 }
 
 type playKey struct {
@@ -217,21 +223,79 @@ type cuttingPlayMerger struct{ playMerger }
 
 func (cuttingPlayMerger) HonoursCuts() {}
 
+func (m cuttingPlayMerger) Capabilities() []string {
+	if m.policy.noSlices {
+		return nil
+	}
+	return []string{sstable.Name + tampv1.SlicesCapability}
+}
+
 func (m playMerger) Merge(ctx context.Context, task *worker.Task) (worker.Result, error) {
-	t := m.tableNamed(task.Table.GetName())
+	t, began := m.tableNamed(task.Table.GetName()), time.Now()
 	if t.jobTime != nil && !sleep(ctx, t.jobTime()) {
 		return worker.Result{}, ctx.Err()
 	}
 	result, err := m.merger.Merge(ctx, task)
+	written := bytesIn([]*tampv1.Run{{Files: result.Files}})
+	if sleep(ctx, time.Duration(float64(t.timeOfFullRun)*ratio(written, m.size(fullRunBytes)))); ctx.Err() != nil {
+		t.lost.Add(int64(time.Since(began)))
+		return worker.Result{}, ctx.Err()
+	}
 	if err == nil {
-		read, written := bytesIn(task.Job.GetInputs()), bytesIn([]*tampv1.Run{{Files: result.Files}})
+		t.busy.Add(int64(time.Since(began)))
 		t.merged.Add(written)
-		t.read.Add(read)
-		for largest := t.largestJob.Load(); read > largest && !t.largestJob.CompareAndSwap(largest, read); {
+		size := bytesOfJob(task.Job, result.Shares)
+		for largest := t.largestJob.Load(); size > largest && !t.largestJob.CompareAndSwap(largest, size); {
 			largest = t.largestJob.Load()
 		}
 	}
 	return result, err
+}
+
+// bytesOfJob counts each shared input by the part of its rows that the job merged.
+func bytesOfJob(job *tampv1.Job, shares []*tampv1.Share) (bytes uint64) {
+	for _, run := range job.GetInputs() {
+		for _, f := range run.GetFiles() {
+			if !job.GetSlice().Shares(f) && job.GetSlice().GetDivideInto() == 0 {
+				bytes += f.GetBytes()
+			} else if len(shares) > 0 {
+				bytes, shares = bytes+f.GetBytes()*shares[0].GetRows()/f.GetRows(), shares[1:]
+			}
+		}
+	}
+	return bytes
+}
+
+// traffic is what a play's merges have asked of the store.
+type traffic struct{ gets, puts, readBytes atomic.Uint64 }
+
+func (t *traffic) reset() {
+	t.gets.Store(0)
+	t.puts.Store(0)
+	t.readBytes.Store(0)
+}
+
+type countedStore struct {
+	*s3store.Store
+	*traffic
+}
+
+func (s countedStore) At(*tampv1.Store) (worker.StoreMethods, error) { return s, nil }
+
+func (s countedStore) Get(ctx context.Context, path string, offset, length int64) (io.ReadCloser, error) {
+	s.gets.Add(1)
+	s.readBytes.Add(uint64(length))
+	return s.Store.Get(ctx, path, offset, length)
+}
+
+func (s countedStore) Put(ctx context.Context, path string, body io.ReadSeeker, size int64) error {
+	s.puts.Add(1)
+	return s.Store.Put(ctx, path, body, size)
+}
+
+func (s countedStore) PutFresh(ctx context.Context, path string, body io.ReadSeeker, size int64) (string, error) {
+	s.puts.Add(1)
+	return s.Store.PutFresh(ctx, path, body, size)
 }
 
 func (p *play) tableNamed(name string) *playTable {
@@ -240,19 +304,22 @@ func (p *play) tableNamed(name string) *playTable {
 }
 
 func (p *play) startWorkers(ctx context.Context, slots int) {
+	ctx, p.stop = context.WithCancel(ctx)
+	p.workers.Go(func() {
+		if err := p.runWorker(ctx, p.cluster.client(1), slots); err != nil {
+			p.sayf("the worker stopped: %v", err)
+		}
+	})
+}
+
+func (p *play) runWorker(ctx context.Context, c *client.Client, slots int) error {
 	var merger worker.Merger = playMerger{p, format.Merger(sstable.Format)}
 	if !p.policy.noCuts {
 		merger = cuttingPlayMerger{merger.(playMerger)}
 	}
-	ctx, p.stop = context.WithCancel(ctx)
-	p.workers.Go(func() {
-		err := worker.Run(ctx, p.cluster.client(1), worker.Config{
-			Mergers: map[string]worker.Merger{sstable.Name: merger}, Store: p.store, Slots: slots,
-			Logger: slog.New(slog.NewTextHandler(p.log, nil)), Settled: p.settled,
-		})
-		if err != nil {
-			p.sayf("the worker stopped: %v", err)
-		}
+	return worker.Run(ctx, c, worker.Config{
+		Mergers: map[string]worker.Merger{sstable.Name: merger}, Store: countedStore{p.store, &p.traffic}, Slots: slots,
+		Logger: slog.New(slog.NewTextHandler(p.log, nil)), Settled: p.settled,
 	})
 }
 
@@ -298,7 +365,7 @@ func (t *playTable) rest(ctx context.Context, still time.Duration) (*tampv1.Tabl
 func (t *playTable) measureFromNow() {
 	t.ingested.Store(0)
 	t.merged.Store(0)
-	t.read.Store(0)
+	t.traffic.reset()
 }
 
 // finish waits for the table to rest, and notes the figures that every stream has.
@@ -309,6 +376,8 @@ func (t *playTable) finish(ctx context.Context) (*tampv1.Table, error) {
 	}
 	info, err := t.rest(ctx, still)
 	t.figures["rewrite"] = ratio(t.merged.Load(), t.ingested.Load())
+	t.figures["reread"] = ratio(t.traffic.readBytes.Load(), t.ingested.Load())
+	t.figures["gets"], t.figures["puts"] = float64(t.traffic.gets.Load()), float64(t.traffic.puts.Load())
 	t.figures["runs"], t.figures["files"], t.figures["jobs"] = float64(info.GetRuns()), float64(info.GetFiles()), float64(t.jobs.Load())
 	t.figures["largest_job_in_full_runs"] = ratio(t.largestJob.Load(), t.spec.GetPolicy().GetFullRunBytes())
 	return info, err

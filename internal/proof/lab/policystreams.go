@@ -228,7 +228,7 @@ func (p *play) lateRow(ctx context.Context) error {
 
 func (t *playTable) finishRewritten(ctx context.Context) error {
 	_, err := t.finish(ctx)
-	t.figures["files_read"] = ratio(t.read.Load(), t.spec.GetPolicy().GetTargetFileBytes())
+	t.figures["files_read"] = ratio(t.traffic.readBytes.Load(), t.spec.GetPolicy().GetTargetFileBytes())
 	return err
 }
 
@@ -252,7 +252,7 @@ func (p *play) tenRuns(ctx context.Context, fileBytes uint64) error {
 			})
 		}
 		began := time.Now()
-		if err == nil {
+		if p.traffic.reset(); err == nil {
 			err = t.alter(ctx, &tampv1.AlterTableRequest{MergingPaused: new(false), Policy: &tampv1.Policy{TargetFileBytes: p.size(targetFileBytes)}})
 		}
 		if err == nil {
