@@ -91,8 +91,10 @@ func (s *Store) sendBody(ctx context.Context, r request, body payload, mode int3
 
 // checkStored refuses an answer to a PUT that has only the status of a success. A true one has an ETag, and no document.
 func checkStored(answer *http.Response) error {
-	if err := readDocument(answer, &struct{}{}); refusalIn(err).status != 0 {
-		return err
+	if answer.ContentLength != 0 {
+		if err := readDocument(answer, &struct{}{}); refusalIn(err).status != 0 {
+			return err
+		}
 	}
 	if answer.Header.Get("Etag") == "" {
 		return errors.New("the answer has no ETag, so nothing shows that the bytes were stored")

@@ -26,10 +26,9 @@ func offsetOf(answer *http.Response) (offset time.Duration, known bool) {
 }
 
 // correctClock makes later requests carry the server's time. It reports whether a wrong time could be why this one was refused.
-func (s *Store) correctClock(answer *http.Response) bool {
+func (s *Store) correctClock(answer *http.Response, signedAt time.Time) bool {
 	offset, known := offsetOf(answer)
-	signedAt, err := time.Parse("20060102T150405Z", answer.Request.Header.Get("X-Amz-Date"))
-	if !known || err != nil || (offset-time.Until(signedAt)).Abs() < maxSigningSkew {
+	if !known || (offset-time.Until(signedAt)).Abs() < maxSigningSkew {
 		return false
 	}
 	s.clockOffset.Store(int64(offset))

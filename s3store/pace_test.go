@@ -36,6 +36,7 @@ func openInProcess(t *testing.T, handle http.HandlerFunc) *Store {
 	if err != nil {
 		t.Fatal(err)
 	}
+	s.connections = nil
 	s.transport.RegisterProtocol("http", inProcess(handle))
 	return s
 }
