@@ -66,6 +66,7 @@ type partReport struct {
 	FilesPerS        float64 `json:"files_per_s"`
 	FilesRetiredPerS float64 `json:"files_retired_per_s"`
 	HotIngestMs      latency `json:"hot_ingest_ms"`
+	BusyIngestMs     latency `json:"busy_ingest_ms"`
 	OtherIngestMs    latency `json:"other_ingest_ms"`
 	CommitMs         latency `json:"commit_ms"`
 	ListMs           latency `json:"list_ms"`
@@ -73,12 +74,31 @@ type partReport struct {
 	VictimLeads      int     `json:"victim_leads"`
 }
 
+// Each kind of table has writers of its own, so that the quieter tables do not queue behind a slowed one inside the lab.
+const (
+	hottestTable = iota
+	busyTables   // The rest of the busiest tenth.
+	otherTables
+	tableKinds
+)
+
+func (d *dayRun) kindOf(t *table) int {
+	switch {
+	case t.index == 0:
+		return hottestTable
+	case t.index < len(d.tables)/10:
+		return busyTables
+	}
+	return otherTables
+}
+
 // A dayPart collects those figures.
 type dayPart struct {
-	hotIngest, otherIngest, list histogram
-	met                          depths
-	files                        atomic.Uint64
-	victimLeads                  int
+	ingest      [tableKinds]histogram
+	list        histogram
+	met         depths
+	files       atomic.Uint64
+	victimLeads int
 }
 
 // A dayRun is the writers and readers of that scenario.
@@ -106,9 +126,8 @@ func runDay(ctx context.Context, b *bench) error {
 		d.began = time.Now()
 		group, ctx := errgroup.WithContext(ctx)
 		group.Go(func() error { return d.playParts(ctx) })
-		// The busiest table has writers of its own, so that the others do not queue behind it inside the lab.
-		for _, hot := range []bool{true, false} {
-			group.Go(func() error { return d.write(ctx, hot, d.began, 3*b.duration, b.day.filesPerS) })
+		for kind := range tableKinds {
+			group.Go(func() error { return d.write(ctx, kind, d.began, 3*b.duration, b.day.filesPerS) })
 		}
 		group.Go(func() error {
 			return scheduleFor(d.began, 3*b.duration, listings).run(ctx, minReaders, func(ctx context.Context, i int, due time.Time) error {
@@ -157,12 +176,12 @@ func (d *dayRun) playParts(ctx context.Context) (err error) {
 	return endOf(2)
 }
 
-// write commits those of so many files a second that go to the busiest table, or else those that go to the others.
+// write commits those of so many files a second that go to one kind of table.
 // A writer that is behind when the time is up drops what it has not begun, as one does that reads a queue at its own pace.
-func (d *dayRun) write(ctx context.Context, hot bool, began time.Time, length time.Duration, filesPerS float64) error {
+func (d *dayRun) write(ctx context.Context, kind int, began time.Time, length time.Duration, filesPerS float64) error {
 	return scheduleFor(began, length, filesPerS).run(ctx, d.writers*4, func(ctx context.Context, i int, due time.Time) error {
 		u := upload{table: d.tableOf(i)}
-		if (u.table.index == 0) != hot || time.Since(began) > length {
+		if d.kindOf(u.table) != kind || time.Since(began) > length {
 			return nil
 		}
 		ingest, err := d.beginIngest(ctx, d.cluster.client(i), u.table.name)
@@ -178,11 +197,7 @@ func (d *dayRun) write(ctx context.Context, hot bool, began time.Time, length ti
 			return err
 		}
 		d.partAt(time.Now()).files.Add(1)
-		if hot {
-			d.partAt(due).hotIngest.add(time.Since(due))
-		} else {
-			d.partAt(due).otherIngest.add(time.Since(due))
-		}
+		d.partAt(due).ingest[kind].add(time.Since(due))
 		return nil
 	})
 }
@@ -199,7 +214,8 @@ func (d *dayRun) reportPart(i int) partReport {
 	}
 	return partReport{
 		FilesPerS: ratio(p.files.Load(), d.duration.Seconds()), FilesRetiredPerS: ratio(retired, d.duration.Seconds()),
-		HotIngestMs: p.hotIngest.latency(), OtherIngestMs: p.otherIngest.latency(), ListMs: p.list.latency(),
+		HotIngestMs: p.ingest[hottestTable].latency(), BusyIngestMs: p.ingest[busyTables].latency(),
+		OtherIngestMs: p.ingest[otherTables].latency(), ListMs: p.list.latency(),
 		CommitMs: d.tally.latencyOf(func(a attempt) int64 { return a.Answered - a.Ready }, func(a attempt) bool { return within(a.Ready) }),
 		RunsMet:  p.met.spread(), VictimLeads: p.victimLeads,
 	}

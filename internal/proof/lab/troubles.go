@@ -33,8 +33,8 @@ var troubles = map[string]trouble{
 // outrun has the writers send ten times their usual files, which is more than the workers can merge at the defaults.
 func outrun(ctx context.Context, d *dayRun, last func() error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for _, hot := range []bool{true, false} {
-		group.Go(func() error { return d.write(ctx, hot, d.began.Add(d.duration), d.duration, 9*d.day.filesPerS) })
+	for kind := range tableKinds {
+		group.Go(func() error { return d.write(ctx, kind, d.began.Add(d.duration), d.duration, 9*d.day.filesPerS) })
 	}
 	group.Go(last)
 	return group.Wait()
