@@ -36,17 +36,20 @@ type cell struct {
 	hints     []hint  // Oldest first.
 	firstHint [1]hint // Room for them, since most cells have only one.
 	// The rules for space, and for a quiet cell, are yet to be tried on its present runs.
-	spaceUntried, quietUntried bool
-	// The latter were tried early, since the table was pressed, and so left out the runs above a job.
+	spaceUntried, smallSpaceUntried, quietUntried bool
+	// The last were tried early, since the table was pressed, and so left out the runs above a job.
 	aboveJobsUntried bool
 	// It has had an ingest since its timer last ended, so the rule of space is to be tried at the next.
 	spaceSoon bool
+	// This leader has seen it have an ingest. Any other cell will soon be quiet, which bounds its dead rows too.
+	written bool
 	// The picker has met a run that divides it.
 	divided         bool
 	bytesSinceSpace uint64
 	// Ingests cannot bring on that rule until they have used up either part of this. It holds only in one era of the table's scans.
 	spaceRoom catalog.Weight
 	spaceEra  int
+	merges    []watchedMerge
 
 	// It is ready while it has a place in its table's turns.
 	links                [listKinds]links
@@ -136,11 +139,6 @@ func newCells() cells {
 	}
 }
 
-// quiet reports whether a cell has had no ingest for the policy's quiet time.
-func (d *Dispatcher) quiet(t *table, c *cell) bool {
-	return d.ageMs() >= c.arrivedMs+int64(t.Spec().GetPolicy().GetQuietMs())
-}
-
 func (d *Dispatcher) addCell(t *table, key catalog.Cell) *cell {
 	if key.Partition != t.label {
 		t.label = strings.Clone(key.Partition)
@@ -187,17 +185,17 @@ func (d *Dispatcher) Ingested(of *catalog.Table, at catalog.Place, bytes uint64,
 	}
 	c := d.cellForIngest(of, at.Cell)
 	t := c.table
-	c.nextNumber, c.arrivedMs = facts.Last+1, facts.ArrivedMs
-	// A timer that is too early is set again when it ends, so most ingests leave it alone.
-	trySpace := !c.fitsSpaceRoom(bytes, facts.Rows) && cellMayWasteSpace(of, at.Cell)
-	if !c.quietUntried || (tombstones && c.tombstoneMs == runstore.Never) || (trySpace && !c.spaceSoon) {
+	c.nextNumber, c.arrivedMs, c.written = facts.Last+1, facts.ArrivedMs, true
+	policy := of.Spec().GetPolicy()
+	// A timer that is too early is set again when it ends, so most ingests leave it alone. One that waits out the cell's usual gaps is too late.
+	trySpace := !c.fitsSpaceRoom(bytes, facts.Rows) && cellMayWasteSpace(of, at.Cell, spaceFloor(of))
+	if !c.quietUntried || c.wakesMs > c.arrivedMs+int64(policy.GetQuietMs()) || (tombstones && c.tombstoneMs == runstore.Never) || (trySpace && !c.spaceSoon) {
 		c.quietUntried, c.spaceSoon = true, trySpace
 		if tombstones {
 			c.tombstoneMs = min(c.tombstoneMs, facts.TombstoneMs)
 		}
 		d.setTimer(t, c)
 	}
-	policy := of.Spec().GetPolicy()
 	d.countIngested(c, &facts, TargetRuns(policy))
 	c.bytesSinceSpace += bytes
 	if c.bytesSinceSpace >= policy.GetFullRunBytes()/16 && trySpace {
@@ -239,9 +237,13 @@ func (d *Dispatcher) Freed(of *catalog.Table, s catalog.Span, around []catalog.R
 	}
 	d.recent.Freed(of, s, around)
 	t := d.table(of)
+	known := t.known[s.Cell]
+	if known != nil && len(known.merges) > 0 {
+		d.learnFromMerges(t, known, s, around)
+	}
 	if len(around) == 0 || (len(around) == 1 && s.Holds(around[0].Position) && restsAlone(of, &around[0])) {
-		if c := t.known[s.Cell]; c != nil {
-			d.forget(t, c)
+		if known != nil {
+			d.forget(t, known)
 		}
 		return
 	}

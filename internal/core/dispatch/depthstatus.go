@@ -31,6 +31,7 @@ type depthSurvey struct {
 
 // DescribeDepth fills in a shard's totals.
 func (d *Dispatcher) DescribeDepth(status *tampv1.ShardStatus) {
+	status.GapWaitMs = uint64(max(0, d.habits.lastQuietMs-d.ageMs()))
 	s := &d.survey
 	if d.now >= s.validUntil {
 		*s = depthSurvey{validUntil: d.now + surveyLife}

@@ -88,6 +88,7 @@ type plans struct {
 	crowding       crowding
 	watched        watchedTables
 	survey         depthSurvey
+	habits         habits
 	roomWaits      []roomWait // In order.
 	// What is to be logged next, and the merges whose next step is yet to be planned.
 	decisions         []*wire.Command

@@ -178,11 +178,11 @@ func (d *Dispatcher) explainTimers(t *table, found *findings) {
 	if c := quiet; c != nil && quietRuns == 1 {
 		found.add(tampv1.FindingKind_FINDING_KIND_RESTING,
 			"Partition %q, window %d has a run of many small files. If no more arrive, they are joined in %v.",
-			c.Partition, c.Window, in(c.arrivedMs+int64(policy.GetQuietMs())))
+			c.Partition, c.Window, in(d.quietAtMs(t, c)))
 	} else if c != nil {
 		found.add(tampv1.FindingKind_FINDING_KIND_RESTING,
 			"Partition %q, window %d has %d runs to merge, and a job starts after every %d ingests. If no more arrive, they merge in %v.",
-			c.Partition, c.Window, quietRuns, policy.GetFanIn(), in(c.arrivedMs+int64(policy.GetQuietMs())))
+			c.Partition, c.Window, quietRuns, policy.GetFanIn(), in(d.quietAtMs(t, c)))
 	}
 	if c := purge; c != nil {
 		found.add(tampv1.FindingKind_FINDING_KIND_RESTING,
@@ -229,7 +229,9 @@ func (d *Dispatcher) explainRest(t *table) string {
 	for run := range t.Runs {
 		r := p.see(run)
 		if read > 0 && previous.Cell == r.Cell {
-			if r.divides || previous.divides {
+			if (r.forCutters || previous.forCutters) && p.policy().GetLeaveFullRuns() {
+				return fmt.Sprintf(`partition %q, window %d has a run of the full size, which the table leaves alone. "tamp table merge" merges it anyway`, r.Partition, r.Window)
+			} else if r.divides || previous.divides {
 				return fmt.Sprintf("partition %q, window %d has a run that is left alone, since it has as many files as a run may", r.Partition, r.Window)
 			}
 			several = true

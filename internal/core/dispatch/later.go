@@ -61,7 +61,8 @@ func (s *sieve) wants(u runstore.Unrest) bool {
 		quietMs = min(quietMs, at)
 		return false
 	}
-	small, full := due(u.SmallMs), due(u.FullMs)
+	leftAlone := policy.GetLeaveFullRuns() && s.table.TooLarge(u.FullBytes, 0)
+	small, full := due(u.SmallMs), !leftAlone && due(u.FullMs)
 	if small || (full && (s.cuts || !s.table.TooLarge(u.FullBytes, 0))) || purgeMs <= s.horizonMs || policy.GetTargetFileBytes() > u.TidyAbove {
 		return true
 	}

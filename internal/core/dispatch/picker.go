@@ -11,7 +11,8 @@ import (
 
 // The picker chooses adjacent free runs of one cell. Those that a join has stacked go first (stacks.go). Then the first rule that gives any wins:
 //
-//  1. Space: in a newest-wins table, the oldest runs once they are large and the first is at most twice the rest.
+//  1. Space: in a newest-wins table, the oldest runs once the first is at most twice the rest, if that is likely to drop rows (space.go).
+//     In a small cell this comes after the tiers.
 //  2. Tiers: a cell numbers its ingested runs, and the numbers form aligned blocks of fan-in, its square, and so on.
 //     A block merges once it is complete, whatever its bytes, so the order of commits changes nothing.
 //     One that has waited for a slot takes its neighbours along (wider.go).
@@ -46,16 +47,6 @@ func widest(p *tampv1.Policy) int { return max(40, 4*int(p.GetFanIn())) }
 
 // pressed reports whether the table's writers are held back by its runs, so that no merge should wait for quiet.
 func pressed(t *catalog.Table) bool { return t.Backlog() > t.Spec().GetPolicy().GetMaxBacklogRuns() }
-
-// mayWasteSpace reports whether any cell of the table could be large enough for the rule of space.
-func mayWasteSpace(t *catalog.Table) bool {
-	return t.NewestWins() && t.Bytes()/2 >= t.Spec().GetPolicy().GetFullRunBytes()
-}
-
-// cellMayWasteSpace is mayWasteSpace for one cell. Most that are being written are far too small, and need not be read to see that.
-func cellMayWasteSpace(t *catalog.Table, cell catalog.Cell) bool {
-	return mayWasteSpace(t) && !t.IsSurelyUnder(cell, t.Spec().GetPolicy().GetFullRunBytes())
-}
 
 // A seenRun is a run as the picker sees it.
 type seenRun struct {
@@ -106,7 +97,8 @@ func (p *picker) see(run *catalog.Run) seenRun {
 		files, packedBytes := p.afterMerging(&r)
 		r.divides = files > maxRunFiles/2 || packedBytes > maxRunPackedBytes/2
 	}
-	r.divides = r.divides || r.barred
+	leftAlone := r.forCutters && p.policy().GetLeaveFullRuns() && !t.Forced(run.Place)
+	r.divides = r.divides || r.barred || leftAlone
 	if r.divides && p.cell != nil {
 		p.cell.divided = true
 	}
@@ -148,9 +140,9 @@ func (p *picker) pick() (choice, bool) {
 	}
 	if c.spaceUntried {
 		if runs := p.space(); p.worthwhile(runs) {
-			return choice{cell: c, since: c.since, inputs: runs}, true
+			return choice{cell: c, since: c.since, inputs: runs, forSpace: true}, true
 		}
-		c.spaceUntried, c.bytesSinceSpace = false, 0
+		c.spaceUntried, c.smallSpaceUntried, c.bytesSinceSpace = false, p.table.NewestWins(), 0
 	}
 	for len(c.hints) > 0 {
 		if p.misses >= maxMisses {
@@ -161,6 +153,12 @@ func (p *picker) pick() (choice, bool) {
 		}
 		p.table.dropHint(c)
 		p.misses++
+	}
+	if c.smallSpaceUntried {
+		if runs := p.spaceOfSmallCell(); p.worthwhile(runs) {
+			return choice{cell: c, since: c.since, inputs: runs, forSpace: true}, true
+		}
+		c.smallSpaceUntried = false
 	}
 	if c.aboveJobsUntried && p.quiet(p.table, c) {
 		c.aboveJobsUntried, c.quietUntried = false, true
@@ -247,40 +245,6 @@ func (p *picker) trim(runs []seenRun) []seenRun {
 		}
 	}
 	return nil
-}
-
-// space bounds the dead rows of a large cell. It takes the fewest runs that it can, which leaves the small ones to their
-// tiers meanwhile, but also any large ones that follow, which would soon bring on another such merge.
-func (p *picker) space() []seenRun {
-	p.cell.spaceRoom, p.cell.spaceEra = catalog.Weight{}, p.table.era
-	if !cellMayWasteSpace(p.table.Table, p.cell.Cell) {
-		return nil
-	}
-	free, rest := p.oldestFree()
-	free = free[:p.fitting(slices.Values(free))]
-	full := p.policy().GetFullRunBytes()
-	for n := 2; n <= len(free); n++ {
-		if weightOf(free[:n]).Bytes/2 >= full && !p.firstOutweighs(free[:n], 2) {
-			for n < len(free) && free[n].Bytes >= full/2 {
-				n++
-			}
-			return free[:n]
-		}
-	}
-	p.cell.spaceRoom = roomForSpace(free, len(rest) > 0, full)
-	return nil
-}
-
-// roomForSpace returns what may join a cell's oldest free runs before the rule of space can hold. None can if another run is in the way.
-func roomForSpace(free []seenRun, closed bool, full uint64) catalog.Weight {
-	if closed {
-		return catalog.Weight{Bytes: math.MaxUint64, Rows: math.MaxUint64}
-	}
-	if bytes := weightOf(free).Bytes; bytes/2 < full || len(free) == 0 {
-		return catalog.Weight{Bytes: full - bytes/2, Rows: math.MaxUint64}
-	}
-	first, newer := weightOf(free[:1]), weightOf(free[1:])
-	return catalog.Weight{Bytes: first.Bytes/2 - min(first.Bytes/2, newer.Bytes), Rows: first.Rows/2 - min(first.Rows/2, newer.Rows)}
 }
 
 // settle applies the rules for a forced or a quiet cell to each stretch between its dividing runs. What would merge

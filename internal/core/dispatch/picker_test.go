@@ -56,7 +56,7 @@ func TestATrickleDoesNotRewriteALargeRun(t *testing.T) {
 	for range 96 {
 		r.ingest("t", 0, 10<<10)
 		r.drain()
-		r.SetTime(r.now + 15*time.Minute)
+		r.SetTime(r.now + 2*time.Hour) // Too long to be a usual gap.
 		r.drain()
 	}
 	if rewrite := float64(r.rewritten) / (96 * 10 << 10); rewrite > 10 || r.runs() > 6 {
@@ -432,7 +432,7 @@ func TestADeletedRowIsPurgedAlthoughItsKeyIsWrittenAgain(t *testing.T) {
 	// The first of these takes the tombstone's place, and the others merge with it again.
 	for i, key := range []int{7, 2000, 2001} {
 		e.put([]int{key}, false)
-		e.SetTime(time.Duration(i+1) * 2 * time.Second)
+		e.SetTime(time.Duration(i+1) * 9 * time.Second)
 		e.finishAll()
 	}
 	holdsDeleted := func() bool { return e.lists(row{7, 1}) }

@@ -48,7 +48,8 @@ type choice struct {
 
 	cell   *cell
 	inputs []seenRun
-	purge  bool
+	// The rule that chose them, if it is one of these.
+	purge, forSpace bool
 	// The cell's first hint has nothing more to give.
 	usesUpHint bool
 }
@@ -198,6 +199,9 @@ func (d *Dispatcher) take(c *choice, by taker) *wire.Grant {
 	}
 	t.served(c.cell)
 	d.countTaken(c.cell, len(c.inputs))
+	if !c.purge {
+		c.cell.watchMerge(c.inputs, c.forSpace)
+	}
 	round := d.firstRoundOf(c, by)
 	if round != nil && len(round.GetParts()) == 0 {
 		if c.purge && !t.IsOldest(c.inputs[0].Place) {

@@ -71,7 +71,7 @@ func (d *Dispatcher) setTimer(t *table, c *cell) {
 	}
 	wakesMs = min(wakesMs, d.nextSinkingMs(t, c))
 	if c.quietUntried || c.aboveJobsUntried {
-		wakesMs = min(wakesMs, c.arrivedMs+int64(policy.GetQuietMs()))
+		wakesMs = min(wakesMs, d.quietAtMs(t, c))
 	}
 	if c.spaceSoon {
 		wakesMs = min(wakesMs, d.ageMs()+spaceDelayMs)

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"maps"
 	"path"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -142,7 +143,7 @@ func (r *run) awaitRest(ctx context.Context) error {
 	longestWait := millis(max(quietMs, purgeMs) + 1500)
 	versions, changedAt := map[uint64]uint64{}, time.Now()
 	return await(ctx, settleTime, 250*time.Millisecond, 14, "no rest", func(ctx context.Context) error {
-		err := cmp.Or(r.backlogLeft(ctx), r.anyTable(ctx, func(t *tampv1.Table) bool {
+		err := cmp.Or(r.backlogLeft(ctx), r.gapsLeft(ctx), r.anyTable(ctx, func(t *tampv1.Table) bool {
 			last := versions[t.GetId()]
 			versions[t.GetId()] = t.GetVersion()
 			return last != t.GetVersion()
@@ -154,6 +155,17 @@ func (r *run) awaitRest(ctx context.Context) error {
 		}
 		return err
 	})
+}
+
+// gapsLeft fails while a leader waits out the usual gaps of a cell, which may take longer than the quiet time.
+func (r *run) gapsLeft(ctx context.Context) error {
+	for _, address := range r.cluster.addresses {
+		status, _ := r.operator.NodeStatus(ctx, address) // A member that has left leads nothing.
+		if slices.ContainsFunc(status.GetShards(), func(s *tampv1.ShardStatus) bool { return s.GetGapWaitMs() > 0 }) {
+			return errors.New("a cell has not been quiet for its usual gaps")
+		}
+	}
+	return nil
 }
 
 // checkPurged is for a listing that was taken at rest.

@@ -3,7 +3,10 @@ package sim
 import (
 	"fmt"
 	"path"
+	"strings"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -22,8 +25,13 @@ type block struct {
 func (w *writer) begin(table string, done func(*tampv1.Lease)) {
 	known := w.known[table]
 	if known == nil || !w.plan.blocks {
-		w.call(&tampv1.Call{Request: &tampv1.Call_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: table}}}, func(a *tampv1.Answer) {
-			w.known[table] = a.GetLease()
+		w.call(&tampv1.Call{Request: &tampv1.Call_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: table, Writer: xxhash.Sum64String(w.name)}}}, func(a *tampv1.Answer) {
+			if w.known[table] = a.GetLease(); a.GetLease().GetAskAgain() && !w.misbehaves() {
+				delete(w.known, table)
+			}
+			if strings.Contains(a.GetRefusal().GetReason(), "above its target") {
+				w.reach("writer slowed by a deep cell")
+			}
 			done(a.GetLease())
 		})
 		return

@@ -885,6 +885,8 @@ type ShardStatus struct {
 	// The writers that were refused an ingest in the last 5 s since their table's merges are behind, and their tables.
 	WaitingWriters uint64 `protobuf:"varint,802,opt,name=waiting_writers,json=waitingWriters,proto3" json:"waiting_writers,omitempty"`
 	HeldBackTables uint64 `protobuf:"varint,803,opt,name=held_back_tables,json=heldBackTables,proto3" json:"held_back_tables,omitempty"`
+	// How long the leader may yet wait for a cell that is past its quiet time, but has been written at steady gaps.
+	GapWaitMs uint64 `protobuf:"varint,804,opt,name=gap_wait_ms,json=gapWaitMs,proto3" json:"gap_wait_ms,omitempty"`
 	// Jobs that have failed three times or more, whatever the cause, and have not committed yet.
 	FailingJobs uint64 `protobuf:"varint,30,opt,name=failing_jobs,json=failingJobs,proto3" json:"failing_jobs,omitempty"`
 	// Tables that have an open deletion of rows.
@@ -1370,6 +1372,13 @@ func (x *ShardStatus) GetWaitingWriters() uint64 {
 func (x *ShardStatus) GetHeldBackTables() uint64 {
 	if x != nil {
 		return x.HeldBackTables
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetGapWaitMs() uint64 {
+	if x != nil {
+		return x.GapWaitMs
 	}
 	return 0
 }
@@ -2911,7 +2920,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x05level\x18e \x01(\rR\x05level\"4\n" +
 	"\x06Parent\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
-	"\x06backup\x18\x02 \x01(\tR\x06backup\"\x81\x18\n" +
+	"\x06backup\x18\x02 \x01(\tR\x06backup\"\xa2\x18\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.tamp.v1.ReplicaStateR\x05state\x12\x16\n" +
@@ -2978,7 +2987,8 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"deep_cells\x18\xa0\x06 \x01(\x04R\tdeepCells\x12+\n" +
 	"\x11deepest_cell_runs\x18\xa1\x06 \x01(\x04R\x0fdeepestCellRuns\x12(\n" +
 	"\x0fwaiting_writers\x18\xa2\x06 \x01(\x04R\x0ewaitingWriters\x12)\n" +
-	"\x10held_back_tables\x18\xa3\x06 \x01(\x04R\x0eheldBackTables\x12!\n" +
+	"\x10held_back_tables\x18\xa3\x06 \x01(\x04R\x0eheldBackTables\x12\x1f\n" +
+	"\vgap_wait_ms\x18\xa4\x06 \x01(\x04R\tgapWaitMs\x12!\n" +
 	"\ffailing_jobs\x18\x1e \x01(\x04R\vfailingJobs\x121\n" +
 	"\x14tables_deleting_rows\x18\xde\x02 \x01(\x04R\x12tablesDeletingRows\x12\x15\n" +
 	"\x05packs\x18\x84\a \x01(\x04R\x05packs\x12\x1e\n" +

@@ -637,6 +637,13 @@ func (m *ShardStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.GapWaitMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GapWaitMs))
+		i--
+		dAtA[i] = 0x32
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.HeldBackTables != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldBackTables))
 		i--
@@ -3047,6 +3054,9 @@ func (m *ShardStatus) SizeVT() (n int) {
 	}
 	if m.HeldBackTables != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeldBackTables))
+	}
+	if m.GapWaitMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GapWaitMs))
 	}
 	if m.Packs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Packs))
@@ -6785,6 +6795,25 @@ func (m *ShardStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HeldBackTables |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 804:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GapWaitMs", wireType)
+			}
+			m.GapWaitMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GapWaitMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,55 @@
+package dispatch
+
+// A cell is quiet once it has had no ingest for the policy's quiet time. But a writer that flushes every 15 minutes, under a
+// quiet time of 10, would then have its cell merged after nearly every flush. So a cell that keeps pausing for about the same
+// time is quiet only after a few such gaps.
+
+const (
+	// A cell with a usual gap is quiet after this many of them.
+	gapsUntilQuiet = 3
+	// A gap of more than this many quiet times is not waited for. That writer's reads matter more than its few merges.
+	longestUsualGap = 8
+)
+
+// pauses are the last times that a cell has had no ingest for the quiet time.
+type pauses struct {
+	// The last ingest before the latest pause, and the time to that from the last ingest before the pause before it, or 0.
+	arrivedMs, gapMs int64
+	paused           bool
+	// 0 unless two gaps in a row were alike, and no later one has been far longer.
+	usualGapMs int64
+}
+
+// note takes the last ingest before a pause.
+func (p *pauses) note(arrivedMs, longestMs int64) {
+	gap := arrivedMs - p.arrivedMs
+	switch {
+	case p.paused && gap == 0:
+		return
+	case !p.paused || gap < 0 || gap > longestMs:
+		gap, p.usualGapMs = 0, 0
+	case gap <= gapsUntilQuiet*p.usualGapMs || max(gap, p.gapMs) <= 2*min(gap, p.gapMs):
+		p.usualGapMs = min(gap, p.gapMs)
+	default:
+		p.usualGapMs = 0
+	}
+	p.arrivedMs, p.gapMs, p.paused = arrivedMs, gap, true
+}
+
+// quietAtMs returns when a cell is quiet, if it has no more ingests. The time may be put off once, when the policy's quiet time ends.
+func (d *Dispatcher) quietAtMs(t *table, c *cell) int64 {
+	quietMs := int64(t.Spec().GetPolicy().GetQuietMs())
+	longestMs := longestUsualGap * quietMs
+	if now := d.ageMs(); now < c.arrivedMs+quietMs || now >= c.arrivedMs+gapsUntilQuiet*longestMs {
+		return c.arrivedMs + quietMs
+	}
+	h := d.habitOf(t, c)
+	if h.pauses.note(c.arrivedMs, longestMs); h.usualGapMs > longestMs {
+		h.usualGapMs = 0 // The quiet time has been shortened.
+	}
+	atMs := c.arrivedMs + max(quietMs, gapsUntilQuiet*h.usualGapMs)
+	d.habits.lastQuietMs = max(d.habits.lastQuietMs, atMs)
+	return atMs
+}
+
+func (d *Dispatcher) quiet(t *table, c *cell) bool { return d.ageMs() >= d.quietAtMs(t, c) }
