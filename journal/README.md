@@ -47,6 +47,8 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | Entry | Question |
 | --- | --- |
 | [Numbered tiers, and merges in parts](choosing-merges.md) | Which runs are merged together, and how is a large merge divided? |
+| [Deep cells](deep-cells.md) | What bounds the runs that a read opens, when writers outrun the workers? |
+| [Planning by bytes](planning-by-bytes.md) | When is a merge worth its bytes? |
 | [A deep backlog merges wider](merging-wider.md) | When does a job take more runs than the fan-in? |
 | [Deleting rows](deleting-rows.md) | How is a user erased beside writers, with no later row lost and no older one back? |
 | [Joining windows](joining-windows.md) | How do hours become days, beside writers, with one rewrite? |

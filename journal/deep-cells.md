@@ -1,0 +1,51 @@
+# What bounds the runs that a read opens?
+
+**Decision.** Each cell has a target for its runs that wait for a slot. Above it, the cell's table gets up to 64 times its share of slots, and the cell's writers are let in at a rate that halves with each further quarter of the target.
+The leader alone does both, and nothing of it is logged. [Merging](../docs/merging.md#deep-cells) has the rules.
+
+## The problem
+
+With writers ahead of the workers for three minutes, one cell reached 9,349 runs, and no writer was slowed. The only limit was a wall at 250,000 runs in a table. It stopped a live writer for a backfill's sake, and `BeginIngests` then held up 49 other tables.
+Slots were shared equally by table, so the busiest table, which is also the most read, was mended last. Status said nothing of either.
+
+## The limit
+
+A job takes at most 100 runs. So S slots with jobs of T seconds retire at most 99 S / T runs a second, and only from cells in which 100 runs wait. A cell that takes R runs a second holds R × T in jobs, whatever the planner does, and about 100 more while the next job fills.
+A shallower cell means narrower jobs, and so less throughput. That is the trade-off in the choice of a target.
+
+## Options
+
+**What to count**
+
+| Option | Outcome |
+| --- | --- |
+| A replicated count of each cell's runs | Not built. It costs every ingest, needs a level, and counts runs that cannot merge. |
+| Read the cell whenever it may be deep | Not built. A deep cell is the costly one to read. |
+| **Count ingests, less what jobs take, and start from 0 when the cell has no merge** | An increment for each ingest. An error cannot last, and a cell that cannot shrink slows nobody. |
+
+**How fast to let writers in**
+
+| Option | Outcome |
+| --- | --- |
+| A fixed delay past one depth and a stop at another | Not built. A delay that suits 20,000 files a second does nothing at one a second, and a stop is the wall again. |
+| Measure how fast the cell drains, and admit a part of that | Not built. A cell may have one job a minute, and a new leader knows no rate. |
+| **A rate that falls exponentially with depth** | It covers 65,536 runs a second down to 0.1 within five targets, so the cell finds its own level. It also corrects wrong guesses about whom to charge: a cell that is slowed too much gets shallower, which lifts the rate. |
+
+That curve alone would nearly stop every writer after an outage of the workers, when all cells are deep. So runs are *excused* if no worker could have merged them, and jobs take excused runs away at half rate. The first second of a burst is excused too, so that a pause of a few milliseconds at 20,000 files a second slows nobody.
+A new leader excuses all that it finds. So each change of leader lets a cell grow by up to five more targets, until jobs have worked that off.
+
+**How to make a writer wait.** Holding its call at the leader would give an exact order, but a batch is answered as a whole, so it would hold up the batch's other tables. A refusal with a ticket keeps the order between writers, and earlier clients already obey it.
+Within one Go client the order is loose: a new call may take the turn that an older one is sleeping for.
+
+**Whom to slow.** A block of tokens lets a writer begin without asking. The wall tells every writer of the shard to forget every table, which is too blunt for 400 tables that hover at a target. Only the verdict of a commit to a slowed cell now says `ask_again`.
+A credential may be shared by a backfill and a live writer, so a begin names its client. `tamp put` is a new client each time and has no last commits, so a new writer starts with those of the table's last new writers.
+
+**Priority.** Strict priority for the deepest cell would starve other tables. A larger weight keeps fair queueing, across shards too, with no change to the doors. When the weight changes, the time by which the table is ahead is weighed anew.
+
+
+## Wrong guesses
+
+- The lab first showed a median of 1.4 s for the ingests of all tables but the busiest. The second busiest was slowed too, and had filled the pool of goroutines that it shared with the quiet ones.
+- Any deep cell first merged wide after waiting 100 ms. A broken worker's head start is longer than that, so it took a backlog as 59 wide jobs and not as 500. Now only a cell that slows its writers does so.
+- A test expected two writers to get equal parts. They do while the rate is low. But a job of 100 runs raises the rate 16 times at once, and the writer that asks more often then gets more: 1,253 runs against 547, for four times the calls.
+- Leaders were to infer from claims that workers exist. A shard sees no claim while long jobs of other shards fill the slots, which is just when it matters. The doors now say which workers they have.
