@@ -77,8 +77,8 @@ func (r *run) findPhases() error {
 		r.freeing.ends = append(r.freeing.ends, m.record.ShardsIdle...)
 	}
 	slices.SortFunc(r.freeing.ends, time.Time.Compare)
-	if len(r.freeing.ends) == 0 {
-		return errors.New(`no folder has the first machine's record; name the --out folder of each "tamp-lab bench fleet"`)
+	if len(r.fleet) == 0 {
+		return errors.New(`no folder has a machine's record; name the --out folder of each "tamp-lab bench fleet"`)
 	}
 	return nil
 }
@@ -118,6 +118,10 @@ func (r *run) printPhases() {
 	r.table("Seconds from the start of each phase until so many machines had finished it. Deleting is timed from the start of merging.",
 		"Phase", "Half", "90%", "The last", "The tail")
 	for _, p := range []phase{r.writing, r.merging, r.freeing} {
+		if len(p.ends) == 0 {
+			r.row("%s | | | did not end |", p.name)
+			continue
+		}
 		r.row("%s | %.1f | %.1f | %.1f | %.1f", p.name, p.until(50).seconds(), p.until(90).seconds(), p.until(100).seconds(), Span{p.at(90), p.at(100)}.seconds())
 	}
 }
