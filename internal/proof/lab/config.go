@@ -75,6 +75,7 @@ type config struct {
 	metrics         metricsFlags
 	machine         machineFlags
 	day             dayFlags
+	crowd           crowdFlags
 	backfill        backfillFlags
 	policy          policyFlags
 	store           storeFlags

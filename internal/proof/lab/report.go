@@ -73,6 +73,7 @@ type report struct {
 	*hotTableReport
 	*failoverReport
 	*rollingReport
+	*crowdReport
 	*overloadReport
 	*listReport
 	*scaleReport
