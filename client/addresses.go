@@ -108,9 +108,14 @@ func (c *Client) watchAddresses() {
 		if err != nil {
 			if failures++; failures >= len(c.nodes()) {
 				c.use(c.nodes(), nil) // The cluster may have been restored at its first addresses.
-				sleep(c.ctx, time.Second)
+				sleep(c.ctx, time.Second/2)
 			}
-			n = c.after(n)
+			sleep(c.ctx, rand.N(time.Second)) // All of a node's clients have lost it at the same moment.
+			if st, _ := c.session.state(); st != nil && st.node != n && failures%2 == 1 {
+				n = st.node // That needs no further connection.
+			} else {
+				n = c.after(n)
+			}
 			continue
 		}
 		if latest.Version > 0 && latest.Version >= list.GetVersion() {
@@ -128,7 +133,7 @@ func (c *Client) watchAddresses() {
 }
 
 func (c *Client) askAddresses(n *node, request *tampv1.ListAddressesRequest) (*tampv1.AddressList, error) {
-	ctx, cancel := context.WithTimeout(c.ctx, time.Duration(request.WaitMs)*time.Millisecond+2*silenceLimit)
+	ctx, cancel := context.WithTimeout(unhurried(c.ctx), time.Duration(request.WaitMs)*time.Millisecond+2*silenceLimit)
 	defer cancel()
 	return n.ListAddresses(c.named(ctx, c.membership.id.Load()), request)
 }

@@ -21,6 +21,7 @@ const (
 	commitKind
 	pollKind
 	renewKind
+	declineKind
 )
 
 // A call is one request, from when it is asked until it is answered or given up, however often it is sent.
@@ -83,6 +84,8 @@ func (c *call) encode(request *tampv1.Call) {
 		c.hasShard, c.shard = true, release.GetToken().GetShard()
 	} else if block := request.GetTakeBlock(); block != nil {
 		c.hasShard, c.shard = true, block.GetShard()
+	} else if request.GetDecline() != nil {
+		c.kind = declineKind
 	}
 	c.table = cmp.Or(request.GetBeginIngest().GetTable(), request.GetPin().GetTable())
 	c.encoded, _ = codec.Append(c.encoded[:0], &tampv1.Call{Request: request.GetRequest()}) // Generated encoders do not fail.

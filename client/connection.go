@@ -45,7 +45,8 @@ type node struct {
 	mu      sync.Mutex
 	current *connection
 	// pins counts the users of each connection that has any. One that has been replaced is closed when the last is done.
-	pins map[*connection]int
+	pins   map[*connection]int
+	closed bool
 }
 
 type connection struct {
@@ -53,6 +54,8 @@ type connection struct {
 	// received counts the bytes that have come.
 	received atomic.Int64
 	made     time.Time
+	// failure is that of the connection before, until this one has connected. dropped is its own, once that has ended it.
+	failure, dropped atomic.Pointer[failure]
 }
 
 func (config Config) dial(address string) (*node, error) {
@@ -70,12 +73,21 @@ func (config Config) dial(address string) (*node, error) {
 
 // Invoke implements grpc.ClientConnInterface.
 func (n *node) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
-	return n.connection(ctx).Invoke(ctx, method, request, response, options...)
+	conn := n.connection(ctx)
+	if err := conn.pausing(ctx); err != nil {
+		return err
+	}
+	return n.noteOutcome(ctx, conn, conn.Invoke(ctx, method, request, response, options...))
 }
 
 // NewStream implements grpc.ClientConnInterface.
 func (n *node) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
-	return n.connection(ctx).NewStream(ctx, desc, method, options...)
+	conn := n.connection(ctx)
+	if err := conn.pausing(ctx); err != nil {
+		return nil, err
+	}
+	stream, err := conn.NewStream(ctx, desc, method, options...)
+	return stream, n.noteOutcome(ctx, conn, err)
 }
 
 func (n *node) connection(ctx context.Context) *connection {
@@ -123,6 +135,7 @@ func (n *node) adopt(other *node) {
 
 func (n *node) close() {
 	n.mu.Lock()
+	n.closed = true
 	conns := []*connection{n.current}
 	for conn := range n.pins {
 		conns = append(conns, conn)
@@ -164,9 +177,9 @@ func (config Config) connect(address string) (conn *connection, err error) {
 		grpc.WithStaticStreamWindowSize(windowBytes),
 		grpc.WithStaticConnWindowSize(4 * windowBytes),
 		grpc.WithChainUnaryInterceptor(boundPlainCalls()),
-		// gRPC's own backoff grows to two minutes, which would hide a node that has come back.
+		// gRPC's own backoff counts only if no call sees the failure: see redial.go. By default it grows to two minutes.
 		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 400 * time.Millisecond},
+			Backoff:           backoff.Config{BaseDelay: minRedialPause, Multiplier: 1.6, Jitter: 0.2, MaxDelay: maxUnhurriedPause},
 			MinConnectTimeout: 3 * time.Second,
 		}),
 		// So does TCP's, on a connection to a machine that vanished. gRPC makes Timeout the socket's limit on

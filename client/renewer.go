@@ -17,12 +17,14 @@ func (l *Lease) isShort() bool { return l.duration() < minTicksInLease*tick && l
 // The renewer renews all of a client's leases, each every third of its duration. Most leases end long before their
 // first renewal, so taking and ending one share no lock: new leases go on a stack, which each tick sorts out.
 type renewer struct {
-	client   *Client
-	newest   atomic.Pointer[Lease]
-	closed   atomic.Bool
-	hurry    chan struct{} // Says that a lease has come which cannot wait for the next tick.
-	lifeline lifeline
-	leases   []*Lease // Only the goroutine that calls renew and close uses these.
+	client *Client
+	newest atomic.Pointer[Lease]
+	closed atomic.Bool
+	// holdsLeases is as of the last tick.
+	holdsLeases atomic.Bool
+	hurry       chan struct{} // Says that a lease has come which cannot wait for the next tick.
+	lifeline    lifeline
+	leases      []*Lease // Only the goroutine that calls renew and close uses these.
 }
 
 func (r *renewer) add(l *Lease) {
@@ -42,6 +44,7 @@ func (r *renewer) add(l *Lease) {
 // renew follows a tick of some length, and returns that of the next.
 func (r *renewer) renew(now, step time.Duration) time.Duration {
 	r.collect()
+	r.holdsLeases.Store(len(r.leases) > 0)
 	if due := r.due(now); len(due) > 0 {
 		r.client.session.ask(due...)
 	}

@@ -27,7 +27,7 @@ func newSecurity(secrets *access.Secrets, source access.Source, log *slog.Logger
 	if secrets == nil {
 		return security{}
 	}
-	return security{secrets: secrets, tls: secrets.ServerTLS(), keyring: access.NewKeyring(secrets, source, log)}
+	return security{secrets: secrets, tls: newHandshakeTurns().limit(secrets.ServerTLS()), keyring: access.NewKeyring(secrets, source, log)}
 }
 
 func (s security) run(ctx context.Context) {
@@ -58,7 +58,9 @@ func (s security) accept(conn net.Conn) (_ net.Conn, member bool, err error) {
 	if err := conn.SetDeadline(time.Now().Add(greetingLimit)); err != nil {
 		return nil, false, err
 	}
-	secured := tls.Server(conn, s.tls)
+	greeter := &greeter{Conn: conn}
+	defer greeter.endTurn()
+	secured := tls.Server(greeter, s.tls)
 	if err := secured.Handshake(); err != nil {
 		if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
 			_, _ = io.WriteString(conn, "HTTP/1.0 400 Bad Request\r\n\r\nThis node is secured. Use https, with a credential.\n")

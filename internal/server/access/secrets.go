@@ -168,12 +168,15 @@ func (s *Secrets) Expiry() (at time.Time, file string) {
 // ServerTLS serves both clients and members. IsMember tells their connections apart.
 func (s *Secrets) ServerTLS() *tls.Config {
 	return &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if hello.ServerName == memberName {
+		if ClaimsMembership(hello) {
 			return s.keys.Load().members, nil
 		}
 		return s.keys.Load().clients, nil
 	}}
 }
+
+// ClaimsMembership reports whether a hello asks for the members' handshake. It has proved nothing yet.
+func ClaimsMembership(hello *tls.ClientHelloInfo) bool { return hello.ServerName == memberName }
 
 // IsMember reports whether the far end of a connection accepted with ServerTLS has proved membership.
 // Nobody else is asked for a certificate.

@@ -25,10 +25,24 @@ type Cluster struct {
 	// BytesPerSecond slows what each connection carries, both ways, unless it is 0.
 	BytesPerSecond atomic.Int64
 	// Epoch is that of the one shard. While it is 0, clients use no blocks.
-	Epoch atomic.Uint64
+	Epoch Epoch
 
 	t      testing.TB
 	frames chan Frame
+}
+
+// An Epoch is told to every open session when it changes, as a real door tells it.
+type Epoch struct {
+	atomic.Uint64
+	sessions sync.Map // Its keys are pointers to functions that send a response.
+}
+
+// Store changes the epoch.
+func (e *Epoch) Store(epoch uint64) {
+	e.Uint64.Store(epoch)
+	for send := range e.sessions.Range {
+		(*send.(*func(*tampv1.SessionResponse)))(&tampv1.SessionResponse{})
+	}
 }
 
 // Node is one fake node. Set its functions before the client calls them.
@@ -231,6 +245,8 @@ func (n *Node) Session(stream grpc.BidiStreamingServer[tampv1.SessionRequest, ta
 			responses <- response
 		}
 	}
+	n.cluster.Epoch.sessions.Store(&send, nil)
+	defer n.cluster.Epoch.sessions.Delete(&send)
 	var session uint64
 	for {
 		request, err := stream.Recv()
