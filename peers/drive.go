@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -14,11 +15,13 @@ type timeline struct{ due, started, claimed, committed time.Duration }
 
 // A driver runs the timed jobs.
 type driver struct {
-	plan  plan
-	began time.Time
-	at    []timeline
-	first lease // of job 0
-	batch *batchStats
+	plan   plan
+	began  time.Time
+	at     []timeline
+	first  lease // of job 0
+	batch  *batchStats
+	upkeep *upkeepStats
+	ended  time.Duration
 }
 
 // drive runs and times the jobs. It returns the lease of one that it committed.
@@ -30,7 +33,7 @@ func drive(ctx context.Context, sys peer, p plan, res *result) (first lease, err
 		err = d.run(ctx, sys)
 	}
 	if err == nil {
-		d.report(res, d.now().Seconds())
+		d.report(res, cmp.Or(d.ended, d.now()).Seconds())
 	}
 	return d.first, err
 }
@@ -55,6 +58,13 @@ func (d *driver) run(ctx context.Context, sys peer) error {
 	var ready chan int
 	if s, ok := sys.(*sliced); ok {
 		ready = make(chan int, *jobs)
+		if s.upkeep != nil {
+			stop := s.keepUp(ctx, fail)
+			defer func() {
+				d.ended = d.now() // The clock does not wait for the last listings, or for the last rows to be freed.
+				d.upkeep = stop()
+			}()
+		}
 		go func() {
 			if err := s.feed(ctx, ready); err != nil {
 				fail(fmt.Errorf("ingest: %w", err))
@@ -131,6 +141,7 @@ func (d *driver) report(res *result, seconds float64) {
 		}
 	}
 	res.Workers, res.Jobs, res.FanIn, res.Rate, res.Batch = *workers, n, d.plan.fanIn, *rate, d.batch
+	res.Upkeep = d.upkeep
 	res.HotShare = round3(float64(hot) / float64(n))
 	res.Seconds, res.JobsPerS = round3(seconds), math.Round(float64(n)/seconds)
 }

@@ -90,6 +90,8 @@ func run() (err error) {
 		return errors.New("-pg-schema must be files or slice")
 	case *pgSchema == "slice" && (*peerName != "postgres" || !*batch || *chain || *rate > 0 || min(*writers, *flush) < 1 || *spread < 0):
 		return errors.New("-pg-schema slice needs -peer postgres, -batch, positive -writers and -flush, and neither -chain nor -rate")
+	case !(*listings >= 0 && *listings <= 1e6) || hasUpkeep() && *pgSchema != "slice":
+		return errors.New("-listings, from 0 to 1,000,000, and -free need -pg-schema slice")
 	case *pgServers != "" && len(strings.Split(*pgServers, ",")) != replicas:
 		return errors.New("-pg-servers needs three addresses")
 	}
@@ -117,7 +119,7 @@ func run() (err error) {
 		if *chain {
 			sys = &chained{postgres{plan: p}}
 		} else if *pgSchema == "slice" {
-			sys = &sliced{postgres{plan: p}}
+			sys = &sliced{postgres: postgres{plan: p}}
 			res.Settings = strings.TrimSpace(fmt.Sprintf("pool=%d schema=slice writers=%d flush=%d %s", *pgPool, *writers, *flush, *pgSet))
 		}
 		err = measure(ctx, sys, p, dir, &res)

@@ -21,25 +21,26 @@ type batchStats struct {
 }
 
 type result struct {
-	Peer     string      `json:"peer"`
-	Version  string      `json:"version,omitempty"`
-	Settings string      `json:"settings,omitempty"`
-	Batch    *batchStats `json:"batch,omitempty"`
-	Cores    int         `json:"cores"`
-	Workers  int         `json:"workers,omitempty"`
-	Jobs     int         `json:"jobs,omitempty"`
-	FanIn    int         `json:"fan_in,omitempty"`
-	Rate     float64     `json:"rate,omitempty"`
-	HotShare float64     `json:"hottest_table_share,omitempty"`
-	Seconds  float64     `json:"seconds,omitempty"`
-	JobsPerS float64     `json:"jobs_per_s,omitempty"`
-	Late     *latency    `json:"late_ms,omitempty"`
-	Claim    *latency    `json:"claim_ms,omitempty"`
-	Commit   *latency    `json:"commit_ms,omitempty"`
-	Job      *latency    `json:"job_ms,omitempty"`
-	Verify   float64     `json:"verify_seconds,omitempty"`
-	Verified bool        `json:"verified,omitempty"`
-	Disk     diskStats   `json:"fdatasync"`
+	Peer     string       `json:"peer"`
+	Version  string       `json:"version,omitempty"`
+	Settings string       `json:"settings,omitempty"`
+	Batch    *batchStats  `json:"batch,omitempty"`
+	Upkeep   *upkeepStats `json:"upkeep,omitempty"`
+	Cores    int          `json:"cores"`
+	Workers  int          `json:"workers,omitempty"`
+	Jobs     int          `json:"jobs,omitempty"`
+	FanIn    int          `json:"fan_in,omitempty"`
+	Rate     float64      `json:"rate,omitempty"`
+	HotShare float64      `json:"hottest_table_share,omitempty"`
+	Seconds  float64      `json:"seconds,omitempty"`
+	JobsPerS float64      `json:"jobs_per_s,omitempty"`
+	Late     *latency     `json:"late_ms,omitempty"`
+	Claim    *latency     `json:"claim_ms,omitempty"`
+	Commit   *latency     `json:"commit_ms,omitempty"`
+	Job      *latency     `json:"job_ms,omitempty"`
+	Verify   float64      `json:"verify_seconds,omitempty"`
+	Verified bool         `json:"verified,omitempty"`
+	Disk     diskStats    `json:"fdatasync"`
 }
 
 func summarize(d []time.Duration) *latency {

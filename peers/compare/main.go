@@ -26,6 +26,7 @@ var (
 	only     = flag.String("systems", "", "the systems to run, separated by commas (default: all but etcd, which needs -etcd-bin)")
 	rate     = flag.Int("rate", 0, "compare open loops at this many jobs a second (default: flat out)")
 	writers  = flag.Int("writers", 0, "compare the whole cycle, ingests included, from this many writers (default: only grants and commits)")
+	jobs     = flag.Int("jobs", 200_000, "with -writers: jobs in each run")
 	flush    = flag.Int("flush", 1, "with -writers: files in a call")
 	seed     = flag.Uint64("seed", 0, "the first round's seed; each round adds 1 (default: a fresh one)")
 	zipf     = flag.String("zipf", "1.1", "Zipf exponent of the jobs' tables")
@@ -121,9 +122,11 @@ func choose() ([]*system, error) {
 		if *flush > 1 {
 			load += fmt.Sprintf(" --flush %d", *flush)
 		}
+		slice := fmt.Sprintf("-peer postgres -pg-set wal_init_zero=off -batch -pg-schema slice -lanes 4 -fan-in 10 -jobs %d%s", *jobs, load)
 		all = []*system{
-			peer("postgres-slice", "-peer postgres -pg-set wal_init_zero=off -batch -pg-schema slice -lanes 4 -fan-in 10 -jobs 200000"+load, "-pg-bin", *pgBin),
-			tamp("tamp-cycle", "cycle"+load),
+			peer("postgres-slice", slice, "-pg-bin", *pgBin),
+			peer("postgres-upkeep", slice+" -listings 1000 -free", "-pg-bin", *pgBin),
+			tamp("tamp-cycle", fmt.Sprintf("cycle --ship --jobs %d%s", *jobs, load)),
 		}
 	}
 	if *rate > 0 {
