@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// Sessions and members speak several times a second, so a connection that is quiet for this long is neither.
+	// Members and sessions with work speak several times a second, so a connection that is quiet for this long is neither.
 	idleAfter = time.Second
 	// A full node looks for idle connections at most this often, and then closes up to this part of its limit.
 	evictEvery = 100 * time.Millisecond

@@ -57,7 +57,7 @@ const (
 
 // Between a client and a door.
 const (
-	// ClientPing is the longest that a client says nothing.
+	// ClientPing is the longest that a client says nothing, while it has a call or a lease.
 	ClientPing = 250 * time.Millisecond
 	// SessionAlive is how long a door gives jobs to a client that it has not heard.
 	SessionAlive = 600 * time.Millisecond
