@@ -145,9 +145,12 @@ func (c *Client) newBlockingCall() *call {
 	return &call{answers: make(chan *tampv1.Answer, 1)}
 }
 
-// recycle is for a blocking call that a node has answered. If it was sent only once, the session no longer refers to it.
+// isReusable is for a call that a node has answered. If it was sent only once, the session no longer refers to it.
+func (c *call) isReusable() bool { return c.resends == 0 && cap(c.encoded) <= 4<<10 }
+
+// recycle is for a blocking call that a node has answered.
 func (c *Client) recycle(b *call) {
-	if b.resends == 0 && cap(b.encoded) <= 4<<10 {
+	if b.isReusable() {
 		c.spareCalls.Put(b)
 	}
 }

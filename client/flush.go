@@ -62,11 +62,8 @@ func (c *Client) flushUploaded(ctx context.Context, parts []FlushPart) error {
 		if cap(buffer) < flushPartBytes {
 			buffer = make([]byte, 0, min(len(parts)-i, 128)*flushPartBytes)
 		}
-		s.encoded, s.patient = buffer, true
-		s.encodeCommit(&tampv1.CommitRequest{
-			Token: p.Ingest.GetToken(), Runs: p.Runs, Producer: p.Producer, Sequence: p.Sequence, InputsHash: p.Ingest.hashes.of(p.Producer, p.Runs),
-			Declare: p.Ingest.columns.forCommit(),
-		})
+		s.encoded = buffer
+		p.encode(&s.call)
 		buffer = s.encoded[len(s.encoded):]
 		s.answered = func(answer *tampv1.Answer) {
 			s.answer = answer
@@ -94,15 +91,26 @@ func (c *Client) flushUploaded(ctx context.Context, parts []FlushPart) error {
 		<-done
 	}
 	for i := range parts {
-		p, s := &parts[i], &slots[i]
-		if p.Err == nil {
-			p.Err = s.doubt(s.answer)
-		}
-		if p.Err == nil {
-			p.Version, p.Err = p.Ingest.settle(s.answer)
+		if p, s := &parts[i], &slots[i]; p.Err == nil {
+			p.settle(&s.call, s.answer)
 		}
 	}
 	return flushError(parts)
+}
+
+func (p *FlushPart) encode(c *call) {
+	c.patient = true
+	c.encodeCommit(&tampv1.CommitRequest{
+		Token: p.Ingest.GetToken(), Runs: p.Runs, Producer: p.Producer, Sequence: p.Sequence, InputsHash: p.Ingest.hashes.of(p.Producer, p.Runs),
+		Declare: p.Ingest.columns.forCommit(),
+	})
+}
+
+// settle gives the part its outcome.
+func (p *FlushPart) settle(c *call, answer *tampv1.Answer) {
+	if p.Err = c.doubt(answer); p.Err == nil {
+		p.Version, p.Err = p.Ingest.settle(answer)
+	}
 }
 
 // flushPartBytes is a little more than a commit of one file usually takes.

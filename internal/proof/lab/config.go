@@ -48,6 +48,7 @@ type config struct {
 	cells         int
 	runsPerIngest int
 	flush         int
+	pipeline      int
 	writers       int
 	clients       int
 	listings      float64
@@ -197,6 +198,8 @@ func (c *config) check() error {
 		return errors.New("a running, secured cluster needs --cluster and --credential; to secure a new one, give only --tls")
 	case c.tls && c.coordinator != "":
 		return errors.New("--coordinator makes an open cluster, so leave out --tls")
+	case c.pipeline < 0 || c.pipeline > 0 && (c.rate > 0 || c.flush > 1 || c.runsPerIngest != 1):
+		return errors.New("--pipeline must be above 0, and takes no --rate, --flush or --runs-per-ingest")
 	case c.flush < 1 || c.flush > 1 && c.runsPerIngest != 1:
 		return errors.New("--flush must be above 0, and takes one run in each ingest")
 	case c.fanIn < 2:

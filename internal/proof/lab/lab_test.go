@@ -48,6 +48,7 @@ func TestEveryScenarioRunsAndVerifies(t *testing.T) {
 		{"commit", "--jobs 500", map[string]any{"jobs": 500.0, "inputs_per_job": 8.0, "write_amplification": 1.0}, ""},
 		{"cycle", "--jobs 200 --rate 400 --runs-per-ingest 3 --shards 2 --sync-delay 1ms --worker-processes 2",
 			map[string]any{"jobs": 200.0, "runs_per_ingest": 3.0, "shards": 2.0}, "listings_per_s worker_cpu_cores"},
+		{"cycle", "--jobs 50 --writers 20 --pipeline 8", map[string]any{"jobs": 50.0}, "write_amplification"},
 		{"cycle", "--jobs 50 --flush 20 --ship", map[string]any{"jobs": 50.0}, "write_amplification"},
 		{"cycle", "--jobs 100 --tables 1 --cells 1 --nodes 1 --listings 10", map[string]any{"cells": 1.0}, "write_amplification"},
 		{"burst", "--jobs 30 --worker-processes 2 --listings 50 --upload-first",

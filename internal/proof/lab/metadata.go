@@ -137,12 +137,17 @@ func (b *bench) inIngests(due time.Time, send func(first, n int, due time.Time) 
 		if err := send(first, min(b.runsPerIngest, b.fanIn-first), due); err != nil {
 			return err
 		}
-		took := time.Since(due)
-		b.tally.ingest.add(took)
-		raise(&b.tally.slowestIngest, int64(took))
-		due = due.Add(took - late)
+		due = due.Add(b.timeIngest(due) - late)
 	}
 	return nil
+}
+
+// timeIngest records how long an ingest that has just committed took, and returns that.
+func (b *bench) timeIngest(due time.Time) time.Duration {
+	took := time.Since(due)
+	b.tally.ingest.add(took)
+	raise(&b.tally.slowestIngest, int64(took))
+	return took
 }
 
 // preload gives each table new cells, in a few large ingests. A cell gets some full runs, and then some small ones.

@@ -72,9 +72,13 @@ var cycle = scenario{
 	flags: func(c *config, f *flag.FlagSet) {
 		f.IntVar(&c.cells, "cells", 0, "cells of each table, whose merged runs are then merged again (default: a new cell for each job)")
 		f.IntVar(&c.flush, "flush", c.flush, "files that a writer commits in one call, each for another job")
+		f.IntVar(&c.pipeline, "pipeline", 0, "writers that share one goroutine and its pipeline (default: each waits in a goroutine of its own)")
 		f.BoolVar(&c.ship, "ship", false, `save the chain to "tamp store", which has none of the files; keep the run shorter than the delete delay`)
 	},
 	run: func(ctx context.Context, b *bench) error {
+		if b.pipeline > 0 {
+			return b.measurePipelines(ctx)
+		}
 		if b.flush > 1 {
 			return b.measure(ctx, load{feed: b.feedFlushes})
 		}
