@@ -83,18 +83,42 @@ var events = map[string]func(w world, exported, other backup.ID) world{
 	"two restores":                func(w world, _, other backup.ID) world { return w.restoreLatest().restore(other) },
 }
 
+// Each event has a test of its own, since together they would be the slowest test under the race detector.
+
 func TestAnExportedBackupHoldsItsFilesWhateverBecomesOfItsObjects(t *testing.T) {
-	for event, happen := range events {
-		for _, other := range []string{"earlier", "later"} {
-			for _, loss := range []string{"nothing", "its link", "its checkpoint's pieces"} {
-				t.Run(event+"/the other is "+other+"/it loses "+loss, func(t *testing.T) {
-					var options onebox.Options
-					if event == "two restores" { // The other backup would expire while the first restore waits out the lease.
-						options = options.WithoutStoreLease()
-					}
-					inWorldOf(t, options, func(t *testing.T, w world) { loseExported(w, other == "earlier", loss, happen) })
-				})
-			}
+	testLosingExported(t, "nothing")
+}
+
+func TestAnExportedBackupHoldsItsFilesInAFullStore(t *testing.T) {
+	testLosingExported(t, "a full store")
+}
+
+func TestAnExportedBackupHoldsItsFilesThroughAPowerCut(t *testing.T) {
+	testLosingExported(t, "a power cut")
+}
+
+func TestAnExportedBackupHoldsItsFilesThroughARestoreOfTheHead(t *testing.T) {
+	testLosingExported(t, "a restore of the head")
+}
+
+func TestAnExportedBackupHoldsItsFilesThroughARestoreOfAnotherBackup(t *testing.T) {
+	testLosingExported(t, "a restore of another backup")
+}
+
+func TestAnExportedBackupHoldsItsFilesThroughTwoRestores(t *testing.T) {
+	testLosingExported(t, "two restores")
+}
+
+func testLosingExported(t *testing.T, event string) {
+	for _, other := range []string{"earlier", "later"} {
+		for _, loss := range []string{"nothing", "its link", "its checkpoint's pieces"} {
+			t.Run("the other is "+other+"/it loses "+loss, func(t *testing.T) {
+				var options onebox.Options
+				if event == "two restores" { // The other backup would expire while the first restore waits out the lease.
+					options = options.WithoutStoreLease()
+				}
+				inWorldOf(t, options, func(t *testing.T, w world) { loseExported(w, other == "earlier", loss, events[event]) })
+			})
 		}
 	}
 }
