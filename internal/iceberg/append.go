@@ -57,12 +57,35 @@ func (s *Server) append(ctx context.Context, c *caller, ingest *client.Ingest, t
 		return badRequest("the append is refused: %v", err)
 	case client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_CONFLICT):
 		return errMainChanged
-	case client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_LATE) && ingest.Declares():
-		if changed := checkSameColumns(ctx, c, table); isConflict(changed) {
+	case client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_LATE):
+		if changed := whyLate(ctx, c, ingest, table); isConflict(changed) {
 			return refuseAppends(ctx, c, table, snapshots, changed)
 		}
 	}
 	return outcomeUnknown(err) // Even a late one may have made way for a repeat.
+}
+
+// whyLate returns a conflict if a change of the table explains why an ingest was late.
+func whyLate(ctx context.Context, c *caller, ingest *client.Ingest, judged *tampv1.Table) error {
+	if ingest.Declares() {
+		if err := checkSameColumns(ctx, c, judged); err != nil {
+			return err
+		}
+	}
+	now, err := c.GetTable(ctx, judged.GetSpec().GetName())
+	if err != nil {
+		return err
+	}
+	return checkStillBlind(judged, now.GetSpec())
+}
+
+// checkStillBlind returns a conflict if an append was judged as a blind one, and the table has since stopped taking those.
+// That change ends the table's ingests, so it is enough to check the spec that an ingest began with.
+func checkStillBlind(judged *tampv1.Table, later *tampv1.TableSpec) error {
+	if appendsBlindly(judged) && !rules.AppendsBlindly(later) {
+		return requirementFailed("the table no longer takes blind appends; load the table again")
+	}
+	return nil
 }
 
 // declareWithRows has an ingest's commit carry new columns. That commit is late if others are added after this.

@@ -18,3 +18,16 @@ func TestATableFromBeforeTheSafeDefaultsTakesBlindAppends(t *testing.T) {
 		}
 	}
 }
+
+// An append may read its table before the change, and begin its ingest after it.
+func TestAnAppendThatWasJudgedBlindConflictsOnceAppendsAreStrict(t *testing.T) {
+	blind, strict := &tampv1.TableSpec{Iceberg: &tampv1.Iceberg{}}, &tampv1.TableSpec{Iceberg: &tampv1.Iceberg{}, SafeDefaults: true}
+	for _, test := range []struct {
+		judged, later *tampv1.TableSpec
+		conflicts     bool
+	}{{blind, blind, false}, {blind, strict, true}, {strict, blind, false}, {strict, strict, false}} {
+		if err := checkStillBlind(&tampv1.Table{Spec: test.judged}, test.later); isConflict(err) != test.conflicts {
+			t.Errorf("%+v got %v", test, err)
+		}
+	}
+}

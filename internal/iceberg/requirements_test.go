@@ -118,6 +118,26 @@ func TestALoadFromBeforeAppendsBecameStrictIsStale(t *testing.T) {
 	r.wants(http.StatusOK, "/t", onMain())
 }
 
+func TestNoBlindAppendCommitsOnceAppendsAreStrict(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, &tampv1.Iceberg{BlindAppends: true})
+	var underWay []*client.Ingest
+	for range 5 { // The later ones have tokens from a block.
+		ingest, err := r.admin.BeginIngest(t.Context(), "t")
+		r.check(err)
+		defer ingest.Close()
+		underWay = append(underWay, ingest)
+	}
+	_, err := r.admin.AlterTable(t.Context(), &tampv1.AlterTableRequest{Table: "t", Iceberg: &tampv1.IcebergChange{BlindAppends: new(false)}})
+	r.check(err)
+	for _, ingest := range underWay {
+		_, err = ingest.Commit(t.Context(), &tampv1.Run{Files: []*tampv1.File{{Path: ingest.Path("f.parquet"), Bytes: 1, Rows: 1, MaxKey: []byte{0xff}}}})
+		if !client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_LATE) {
+			t.Errorf("an ingest from before the change got %v", err)
+		}
+	}
+}
+
 // The closed table stands for one that a catalog left when it died in the middle of a commit.
 func TestAStagedTableExistsOnlyFromItsCommit(t *testing.T) {
 	t.Parallel()

@@ -54,9 +54,11 @@ func (c *Catalog) noteRemovedRows(t *Table) {
 
 // noteStrictAppends comes before a table takes a new spec. If engines' appends are guarded only from now on, every earlier read is stale.
 // Suppose that an upsert reads version 5, and a blind append adds its key at version 6. That was a plain ingest, so nothing else would stop the upsert.
+// A blind append that is still under way could do the same later, so the table's ingests end. The revision stops tokens that a client has yet to spend.
 func (c *Catalog) noteStrictAppends(t *Table, next *tampv1.TableSpec) {
 	isStrict := func(spec *tampv1.TableSpec) bool { return spec.GetIceberg() != nil && !rules.AppendsBlindly(spec) }
 	if !isStrict(t.state.Spec) && isStrict(next) && c.Level() >= wire.Level5 {
-		t.state.GuardedVersion = t.state.Version
+		c.closeIngests(t)
+		t.state.GuardedVersion, t.state.OptionsRevision = t.state.Version, t.state.Revision
 	}
 }
