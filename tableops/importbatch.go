@@ -55,6 +55,7 @@ type importBatch struct {
 
 // batches makes at least one, since even an empty request ends an unfinished import. Their runs are not yet decoded.
 func (t *importing) batches(left []manifest.Run, dryRun bool) (all []importBatch) {
+	declares := t.declaration != nil && !dryRun
 	for sequences, more := t.Sequences, true; more; {
 		request := &tampv1.ImportRequest{Table: t.Name, Id: t.id, Incarnation: t.incarnation, DryRun: dryRun, Name: t.importName, Borrowed: t.Borrowed, Joining: t.Joining, CheckedRuns: t.checkedRuns}
 		if t.unfinished.GetImportName() != "" { // Nothing is sent unless checkGoesOn allows this.
@@ -68,6 +69,9 @@ func (t *importing) batches(left []manifest.Run, dryRun bool) (all []importBatch
 			if runs > 0 && (files > importBatchFiles || size > importBatchBytes) {
 				break
 			}
+		}
+		if declares && runs > 0 {
+			request.Declare, declares = []*tampv1.DeclareSchemaRequest{t.declaration}, false
 		}
 		all, left = append(all, importBatch{runs: left[:runs], request: request}), left[runs:]
 		more = len(left)+len(sequences) > 0

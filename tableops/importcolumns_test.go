@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/parquet-go/parquet-go"
@@ -87,4 +88,23 @@ func TestAnImportMustFitTheFilesOfATableThatDeclaresNoColumns(t *testing.T) {
 	must(cluster.Client.Import(ctx, &tampv1.ImportRequest{Table: table, Id: must(cluster.Client.GetTable(ctx, table)).Id, Runs: []*tampv1.Run{run}}))
 	_, err := cluster.Import(ctx, tableops.ImportOptions{Folder: parquetFolder(table, "text")})
 	wantError(t, err, `column "v"`)
+}
+
+func TestAnImportThatIsRefusedAtTheLastMomentLeavesNoColumn(t *testing.T) {
+	ctx, cluster, table := t.Context(), startCluster(), newParquetTable()
+	var once sync.Once
+	type onlyKey struct {
+		K int64 `parquet:"k"`
+	}
+	// A writer reaches the table just after the import has checked it.
+	writeMeanwhile := func(step tableops.Step, _, _ int) {
+		if step == tableops.StepCheck {
+			once.Do(func() { upload(t, table, localFile(t, onlyKey{1})) })
+		}
+	}
+	_, err := cluster.Import(ctx, tableops.ImportOptions{Folder: parquetFolder(table, "text"), Progress: writeMeanwhile})
+	wantError(t, err, "has been written to")
+	if spec := must(cluster.Client.GetTable(ctx, table)).Spec; strings.Contains(spec.FormatOptions, `"v"`) {
+		t.Errorf("the table declares %s", spec.FormatOptions)
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/quarrystone/tamp/internal/columns"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/manifest"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -23,6 +24,8 @@ type importing struct {
 	// spec is the table's. Checking the store adds the columns of Parquet files, which makes it differ from declared.
 	spec     *tampv1.TableSpec
 	declared *tampv1.TableSpec
+	// declaration, if it is set, gives the table that difference together with the first runs.
+	declaration *tampv1.DeclareSchemaRequest
 	// retention is the table's. altered is set if an operator has changed the table, perhaps to turn that off.
 	retention *tampv1.Retention
 	altered   bool
@@ -219,16 +222,8 @@ func (t *importing) send(ctx context.Context, conn *connection, done func(files 
 		}
 		t.id, t.incarnation = table.GetId(), table.GetIncarnation()
 	}
-	// Before the runs, so that no reader sees a file whose columns the table lacks.
-	if t.spec.GetFormatOptions() != t.declared.GetFormatOptions() || t.spec.GetSchema() != t.declared.GetSchema() {
-		ctx, cancel := conn.Bound(ctx)
-		defer cancel()
-		answer, err := conn.DeclareSchema(ctx, &tampv1.DeclareSchemaRequest{Table: t.Name, Id: t.id, Columns: t.spec, AsStored: true})
-		if err != nil {
-			return err
-		} else if answer.GetMisfit() != "" {
-			return fmt.Errorf("table %q cannot take the files: %s", t.Name, answer.GetMisfit())
-		}
+	if err := t.declare(ctx, conn); err != nil {
+		return err
 	}
 	err := t.inBatches(ctx, conn, t.fresh, false, func(batch []manifest.Run, _ []*tampv1.Run, _ []bool) error {
 		done(filesIn(batch))
@@ -238,6 +233,33 @@ func (t *importing) send(ctx context.Context, conn *connection, done func(files 
 		return err
 	}
 	return t.retain(ctx, conn)
+}
+
+// declare has the files' new columns go with the first runs, so that an import which is refused leaves none.
+// Below level 5 it declares them at once, since no reader may see a file whose columns the table lacks.
+func (t *importing) declare(ctx context.Context, conn *connection) error {
+	if t.declaration = nil; t.spec.GetFormatOptions() == t.declared.GetFormatOptions() && t.spec.GetSchema() == t.declared.GetSchema() {
+		return nil
+	}
+	ctx, cancel := conn.Bound(ctx)
+	defer cancel()
+	request := &tampv1.DeclareSchemaRequest{Table: t.Name, Id: t.id, Columns: t.spec, AsStored: true}
+	if len(t.fresh) > 0 && conn.Node.GetStoredLevel() >= wire.Level5 {
+		table, err := conn.GetTable(ctx, t.Name)
+		if err != nil {
+			return err
+		}
+		trial := &tampv1.DeclareSchemaRequest{Spec: table.Spec, Columns: t.spec, AsStored: true, DryRun: true}
+		if answer, err := conn.DeclareSchema(ctx, trial); err != nil || answer.GetDeclareAtCommit() {
+			t.declaration = trial
+			return err
+		}
+	}
+	answer, err := conn.DeclareSchema(ctx, request)
+	if answer.GetMisfit() != "" {
+		return fmt.Errorf("table %q cannot take the files: %s", t.Name, answer.GetMisfit())
+	}
+	return err
 }
 
 // retain keeps the manifest's cutoff. The cluster refuses an old one, so an old export loses no rows unasked.

@@ -27,6 +27,12 @@ func init() {
 		gate:  (*Catalog).RefuseWrite,
 		check: rules.CheckImport, table: (*tampv1.ImportRequest).GetTable, grows: true,
 		needs: (*Catalog).needsOfJudgedImport, apply: (*Catalog).importRuns,
+		level: func(req *tampv1.ImportRequest) uint32 {
+			if len(req.GetDeclare()) > 0 {
+				return wire.Level5
+			}
+			return 0
+		},
 	})
 }
 
@@ -221,6 +227,11 @@ func (c *Catalog) importRuns(req *tampv1.ImportRequest) *wire.Outcome {
 	t := c.table(TableID(req.GetId()))
 	if !t.mayEndImport(req, outcome.GetPresent()) { // A repeat, during another import.
 		return outcome
+	}
+	if columns := rules.NewColumnsOf(req.GetDeclare()); columns != nil && slices.Contains(outcome.GetPresent(), false) {
+		if reason := c.addColumns(t, columns); reason != "" {
+			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "nothing was imported, since %s: repeat the import", reason)
+		}
 	}
 	c.touch(t)
 	c.setJoining(t, t.state.JoiningAfterImport(req))

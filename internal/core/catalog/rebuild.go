@@ -141,23 +141,11 @@ func (c *Catalog) replayLost(l *lease, req *wire.Result, from Origin) bool {
 	if !c.mayBeReplayOfLost(req) || c.unreadableIndex(t) < 0 || req.Rare.GetColumns() != nil || t.state.NoWrites() != "" || l.checkRefused(req) != nil {
 		return false
 	}
-	type match struct {
-		path string
-		cell Cell
-		file File
-	}
-	var matches []match
-	taken, files := map[string]bool{}, 0
-	for run := range runstore.Each(req.Runs) {
-		for _, f := range run.AppendFiles(nil) {
-			files++
-			if path := c.givenUpLike(t, run.Cell, &f, from, taken); path != "" {
-				matches, taken[path] = append(matches, match{path, run.Cell, f}), true
-			}
-		}
-	}
+	matches, files := c.matchGivenUp(t, req, from, func(lost, f *File) bool { return differenceFrom(lost, f) == "" })
 	difference, alike := t.state.FindProducer(req.Producer).Compare(req.Sequence, c.summaryOf(t, req))
-	if len(matches) == 0 || difference != "" || !alike && len(matches) < files {
+	if difference != "" {
+		matches = c.matchBeforeDrop(t, req, from)
+	} else if !alike && len(matches) < files {
 		return false
 	}
 	for _, m := range matches {
@@ -165,14 +153,88 @@ func (c *Catalog) replayLost(l *lease, req *wire.Result, from Origin) bool {
 		c.standIn(t, lost, m.file, from, true)
 		c.countIfPacked(l, m.file.Name, from)
 	}
-	return true
+	return len(matches) > 0
 }
 
-// givenUpLike returns the path of a live file that was given up, is not taken, and has the rows of a token's file. It may be "".
-func (c *Catalog) givenUpLike(t *Table, cell Cell, like *File, from Origin, taken map[string]bool) string {
+// A replayMatch is a file of a replay, and the given-up file whose place it takes.
+type replayMatch struct {
+	path string
+	cell Cell
+	file File
+}
+
+// matchGivenUp pairs a result's files with given-up ones, and counts all the result's files.
+func (c *Catalog) matchGivenUp(t *Table, req *wire.Result, from Origin, isLike func(lost, f *File) bool) (matches []replayMatch, files int) {
+	taken := map[string]bool{}
+	for run := range runstore.Each(req.Runs) {
+		for _, f := range run.AppendFiles(nil) {
+			files++
+			if path := c.givenUpLike(t, run.Cell, from, taken, func(lost *File) bool { return isLike(lost, &f) }); path != "" {
+				matches, taken[path] = append(matches, replayMatch{path, run.Cell, f}), true
+			}
+		}
+	}
+	return matches, files
+}
+
+// matchBeforeDrop is for a replay that must leave out a column which its original had, and so has other digests.
+// The digests that the table remembers of that sequence still show which token's files the original was. The replay must have as
+// many rows in each cell, and a file with the row count and the key range of each that is lost.
+func (c *Catalog) matchBeforeDrop(t *Table, req *wire.Result, from Origin) []replayMatch {
+	producer, replay := t.state.FindProducer(req.Producer), c.summaryOf(t, req)
+	digests := replay.Has & (table.SummaryDigest | table.SummaryColumnDigest)
+	replay.Has &^= digests
+	if difference, _ := producer.Compare(req.Sequence, replay); difference != "" || !table.HasDroppedColumns(t.state.Spec) {
+		return nil
+	}
+	hasShapeOf := func(lost, f *File) bool {
+		return lost.Rows == f.Rows && lost.MinKey == f.MinKey && lost.MaxKey == f.MaxKey
+	}
+	var candidates []Origin
+	c.matchGivenUp(t, req, from, func(lost, f *File) bool {
+		if hasShapeOf(lost, f) && IsGivenUp(c.GivenUpFiles(), t.state.Path(lost.Origin, lost.Name)) && !slices.Contains(candidates, lost.Origin) {
+			candidates = append(candidates, lost.Origin)
+		}
+		return false
+	})
+	for _, original := range candidates {
+		live, givenUp := c.liveFilesOf(t, req, original)
+		if difference, _ := producer.Compare(req.Sequence, live); difference != "" || live.Has&digests != digests {
+			continue
+		}
+		if matches, _ := c.matchGivenUp(t, req, from, func(lost, f *File) bool { return lost.Origin == original && hasShapeOf(lost, f) }); len(matches) == givenUp {
+			return matches
+		}
+	}
+	return nil
+}
+
+// liveFilesOf sums a token's live files in the cells of a result, and counts those of them that were given up.
+func (c *Catalog) liveFilesOf(t *Table, req *wire.Result, token Origin) (_ table.IngestSummary, givenUp int) {
+	var packed []byte
+	seen := map[Position]bool{}
+	for run := range runstore.Each(req.Runs) {
+		for live := range t.state.LiveRunsIn(t.state.CellsAround(run.Cell)) {
+			if !seen[live.Position] {
+				packed, seen[live.Position] = appendFilesOf(packed, live, token), true
+			}
+		}
+	}
+	for run := range runstore.Each(string(packed)) {
+		for f := range run.EachFile() {
+			if IsGivenUp(c.GivenUpFiles(), t.state.Path(f.Origin, f.Name)) {
+				givenUp++
+			}
+		}
+	}
+	return summaryOfRows(packed), givenUp
+}
+
+// givenUpLike returns the path of a live file from before a token that was given up, is not taken, and passes a test. It may be "".
+func (c *Catalog) givenUpLike(t *Table, cell Cell, from Origin, taken map[string]bool, isLike func(*File) bool) string {
 	for run := range t.state.LiveRunsIn(t.state.CellsAround(cell)) {
 		for f := range run.EachFile() {
-			if f.Origin.Counter >= from.Counter || differenceFrom(f, like) != "" {
+			if f.Origin.Counter >= from.Counter || !isLike(f) {
 				continue
 			}
 			if path := t.state.Path(f.Origin, f.Name); !taken[path] && IsGivenUp(c.GivenUpFiles(), path) {

@@ -3,6 +3,7 @@ package catalog
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"slices"
 	"strings"
 	"testing"
 
@@ -66,6 +67,34 @@ func TestAReplayThatLacksADroppedColumnIsNotToldToTakeANewSequence(t *testing.T)
 		c.wantVerdict(t, "the original", c.step(1, "a", withDigests(1)), committedKind)
 		c.wantVerdict(t, "another digest", c.step(1, "a", withDigests(2)), want)
 		c.wantVerdict(t, "another cell", c.step(1, "b", withDigests(2)), invalidKind)
+	}
+}
+
+func TestAReplayThatLacksADroppedColumnTakesThePlaceOfItsLostOriginal(t *testing.T) {
+	c := &backedUp{Catalog: NewAtLevel(wire.Level5, 0, 1, nil)}
+	spec := &tampv1.TableSpec{Name: "t", Format: table.ParquetFormat, MergeRule: tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, Schema: `{"evolved":true,"dropped":["v"]}`}
+	c.do(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: spec}}})
+	paths := func() (all []string) {
+		for path := range c.Table("t").Image().LiveSizes {
+			all = append(all, path)
+		}
+		return all
+	}
+	// The three look alike but for their digests. The first two are lost.
+	for sequence := range uint64(3) {
+		c.wantVerdict(t, "an original", c.step(1+sequence, "a", withDigests(1+sequence)), committedKind)
+	}
+	before := paths()
+	givenUpFiles.set(c.Catalog, &wire.GivenUpFiles{
+		Hashes:     slices.Sorted(slices.Values([]uint64{HashOfGivenUp(before[0]), HashOfGivenUp(before[1])})),
+		Unreadable: []*wire.Unreadable{{Table: uint64(c.Table("t").ID()), Files: 2}},
+	})
+	c.wantVerdict(t, "a replay of the one that is there", c.step(3, "a", withDigests(9)), usedKind)
+	c.wantVerdict(t, "a replay into another cell", c.step(2, "b", withDigests(9)), invalidKind)
+	c.wantVerdict(t, "a replay of the second", c.step(2, "a", withDigests(9)), committedKind)
+	c.wantVerdict(t, "the same again", c.step(2, "a", withDigests(9)), usedKind)
+	if after := paths(); len(after) != 3 || after[0] != before[0] || after[1] == before[1] || after[2] != before[2] {
+		t.Errorf("the table had %q, and has %q", before, after)
 	}
 }
 

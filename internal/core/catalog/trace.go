@@ -75,16 +75,27 @@ func (t *tracer) follow(token Origin, name string) bool {
 	return true
 }
 
+// appendFilesOf packs those of a run's files that a token wrote, if there are any.
+func appendFilesOf(packed []byte, run *Run, token Origin) []byte {
+	if files := slices.DeleteFunc(run.AppendFiles(nil), func(f File) bool { return f.Origin != token }); len(files) > 0 {
+		return runstore.AppendPartial(packed, run.Place, files)
+	}
+	return packed
+}
+
+// summaryOfRows has only the count and the digests of some packed runs.
+func summaryOfRows(packed []byte) table.IngestSummary {
+	sum := sumRuns(string(packed))
+	return table.IngestSummary{Has: table.SummaryFlags(^sum.lacking) & (table.SummaryDigest | table.SummaryColumnDigest), Rows: sum.Rows, Digest: uint32(sum.digest), ColumnDigest: uint32(sum.columnDigest)}
+}
+
 // ingestsLike returns the remembered commits that had just the rows of a token's live files.
 func ingestsLike(im *table.Image, token Origin) (found []*tampv1.PastIngest) {
 	var packed []byte
 	for run := range im.Runs {
-		if files := slices.DeleteFunc(run.AppendFiles(nil), func(f File) bool { return f.Origin != token }); len(files) > 0 {
-			packed = runstore.AppendPartial(packed, run.Place, files)
-		}
+		packed = appendFilesOf(packed, run, token)
 	}
-	sum := sumRuns(string(packed))
-	live := table.IngestSummary{Has: table.SummaryFlags(^sum.lacking) & (table.SummaryDigest | table.SummaryColumnDigest), Rows: sum.Rows, Digest: uint32(sum.digest), ColumnDigest: uint32(sum.columnDigest)}
+	live := summaryOfRows(packed)
 	for name, p := range im.EachProducer {
 		consider := func(sequence uint64, packed string) {
 			if packed == "" || len(found) == table.NamedPaths {

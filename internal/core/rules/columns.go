@@ -16,9 +16,9 @@ func HashOfDeclaration(spec *tampv1.TableSpec) uint64 {
 	return xxhash.Sum64(fmt.Appendf(nil, "%t %d %s%s", spec.GetIceberg() != nil, len(options), options, spec.GetSchema()))
 }
 
-// newColumnsOf takes a commit's declarations as the API leaves them once it has judged them. Only one is left, which has the
+// NewColumnsOf takes a commit's or an import's declarations as the API leaves them once it has judged them. Only one is left, which has the
 // table's spec before the commit as its spec, and the spec after the commit as its columns.
-func newColumnsOf(judged []*tampv1.DeclareSchemaRequest) *wire.NewColumns {
+func NewColumnsOf(judged []*tampv1.DeclareSchemaRequest) *wire.NewColumns {
 	if len(judged) == 0 {
 		return nil
 	}

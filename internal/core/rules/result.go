@@ -136,7 +136,7 @@ func (p *Packer) Pack(req *tampv1.CommitRequest) string {
 		return string(wire.AppendResult(nil, &r))
 	}
 	if req.GetReplaces() != "" || req.GetReplace() != nil || req.GetUnchanged() || len(req.GetDeclare()) > 0 || req.ReadVersion != nil {
-		r.Rare = &wire.RareResult{Replaces: req.GetReplaces(), Rebuild: req.GetRebuild(), Replace: req.GetReplace(), Unchanged: req.GetUnchanged(), Columns: newColumnsOf(req.GetDeclare())}
+		r.Rare = &wire.RareResult{Replaces: req.GetReplaces(), Rebuild: req.GetRebuild(), Replace: req.GetReplace(), Unchanged: req.GetUnchanged(), Columns: NewColumnsOf(req.GetDeclare())}
 		r.Rare.ReadVersion = req.ReadVersion
 	}
 	if packed {

@@ -26,6 +26,11 @@ import (
 
 // Import implements tampv1.TampServer.
 func (s *Service) Import(ctx context.Context, req *tampv1.ImportRequest) (*tampv1.ImportResponse, error) {
+	if len(req.Declare) > 0 && !req.DryRun {
+		if refusal := s.judgeNewColumns(&req.Declare); refusal != nil {
+			return nil, statusOfRefusal(refusal)
+		}
+	}
 	var last *uint64
 	for checked, incarnation := req.CheckedRuns, req.Incarnation; ; last, req.CheckedRuns, req.Incarnation = req.CheckedRuns, nil, incarnation {
 		// A check that was the door's own is repeated for as long as it finds something new.

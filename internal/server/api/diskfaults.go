@@ -52,7 +52,7 @@ func (s *Service) unlessStranded(shard uint32, err error) error {
 // callOf is door.CallOf, but refuses the pin that precedes such a read. A change waits, since an earlier try of it may yet commit.
 func (s *Service) callOf(c *tampv1.Call, shards uint32, packer *rules.Packer) (door.Call, *tampv1.Refusal) {
 	if commit := c.GetCommit(); len(commit.GetDeclare()) > 0 {
-		if refusal := s.judgeNewColumns(commit); refusal != nil {
+		if refusal := s.judgeNewColumns(&commit.Declare); refusal != nil {
 			return door.Call{}, refusal
 		}
 	}

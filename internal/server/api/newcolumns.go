@@ -24,21 +24,21 @@ func (s *Service) isAtLevel5() bool {
 		!slices.ContainsFunc(node.GetShards(), func(shard *tampv1.ShardStatus) bool { return shard.GetLevel() != 0 && shard.GetLevel() < wire.Level5 })
 }
 
-// judgeNewColumns works out the spec that a commit's declarations give its table, and leaves that in the commit for the log.
+// judgeNewColumns works out the spec that the declarations of a commit or an import give its table, and leaves that in their place for the log.
 // It reads no state: the writer says which spec it has seen, and the catalog takes the commit only if the table still has that one.
-func (s *Service) judgeNewColumns(commit *tampv1.CommitRequest) *tampv1.Refusal {
+func (s *Service) judgeNewColumns(declare *[]*tampv1.DeclareSchemaRequest) *tampv1.Refusal {
 	if !s.isAtLevel5() {
 		return &tampv1.Refusal{
 			Code:   tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
 			Reason: `columns in a commit need level 5: declare them first, or upgrade every member and run "tamp upgrade finish"`,
 		}
 	}
-	before := commit.Declare[0].GetSpec()
-	after, err := specAfter(before, commit.Declare)
+	before := (*declare)[0].GetSpec()
+	after, err := specAfter(before, *declare)
 	if err != nil {
 		return &tampv1.Refusal{Code: tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, Reason: strings.ToValidUTF8("the commit's columns cannot be declared: "+err.Error(), "?")}
 	}
-	commit.Declare = []*tampv1.DeclareSchemaRequest{{Spec: before, Columns: after}}
+	*declare = []*tampv1.DeclareSchemaRequest{{Spec: before, Columns: after}}
 	return nil
 }
 

@@ -58,7 +58,10 @@ type ImportRequest struct {
 	CheckedStore string `protobuf:"bytes,13,opt,name=checked_store,json=checkedStore,proto3" json:"checked_store,omitempty"`
 	// That of the table which is being copied. A table that has never had a run takes it, though it keeps any steps of its own.
 	// A run with window_seconds is refused unless its windows are joined in the table.
-	Joining       *Joining `protobuf:"bytes,300,opt,name=joining,proto3" json:"joining,omitempty"`
+	Joining *Joining `protobuf:"bytes,300,opt,name=joining,proto3" json:"joining,omitempty"`
+	// As in a CommitRequest. The table gets these columns together with the runs, so an import that is refused leaves none.
+	// If its columns have meanwhile changed in another way, the request is refused. It needs level 5.
+	Declare       []*DeclareSchemaRequest `protobuf:"bytes,720,rep,name=declare,proto3" json:"declare,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -187,6 +190,13 @@ func (x *ImportRequest) GetCheckedStore() string {
 func (x *ImportRequest) GetJoining() *Joining {
 	if x != nil {
 		return x.Joining
+	}
+	return nil
+}
+
+func (x *ImportRequest) GetDeclare() []*DeclareSchemaRequest {
+	if x != nil {
+		return x.Declare
 	}
 	return nil
 }
@@ -534,7 +544,7 @@ var File_proto_tamp_v1_adopt_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_adopt_proto_rawDesc = "" +
 	"\n" +
-	"\x19proto/tamp/v1/adopt.proto\x12\atamp.v1\x1a\x18proto/tamp/v1/join.proto\x1a\x19proto/tamp/v1/table.proto\"\xff\x03\n" +
+	"\x19proto/tamp/v1/adopt.proto\x12\atamp.v1\x1a\x18proto/tamp/v1/join.proto\x1a\x1aproto/tamp/v1/schema.proto\x1a\x19proto/tamp/v1/table.proto\"\xb9\x04\n" +
 	"\rImportRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12 \n" +
@@ -550,7 +560,8 @@ const file_proto_tamp_v1_adopt_proto_rawDesc = "" +
 	"\fchecked_runs\x18\v \x01(\x04H\x02R\vcheckedRuns\x88\x01\x01\x12 \n" +
 	"\vincarnation\x18\f \x01(\aR\vincarnation\x12#\n" +
 	"\rchecked_store\x18\r \x01(\tR\fcheckedStore\x12+\n" +
-	"\ajoining\x18\xac\x02 \x01(\v2\x10.tamp.v1.JoiningR\ajoiningB\x14\n" +
+	"\ajoining\x18\xac\x02 \x01(\v2\x10.tamp.v1.JoiningR\ajoining\x128\n" +
+	"\adeclare\x18\xd0\x05 \x03(\v2\x1d.tamp.v1.DeclareSchemaRequestR\adeclareB\x14\n" +
 	"\x12_take_over_versionB\v\n" +
 	"\t_borrowedB\x0f\n" +
 	"\r_checked_runs\"h\n" +
@@ -599,19 +610,21 @@ var file_proto_tamp_v1_adopt_proto_goTypes = []any{
 	(*Run)(nil),                    // 7: tamp.v1.Run
 	(*Sequence)(nil),               // 8: tamp.v1.Sequence
 	(*Joining)(nil),                // 9: tamp.v1.Joining
-	(*Table)(nil),                  // 10: tamp.v1.Table
+	(*DeclareSchemaRequest)(nil),   // 10: tamp.v1.DeclareSchemaRequest
+	(*Table)(nil),                  // 11: tamp.v1.Table
 }
 var file_proto_tamp_v1_adopt_proto_depIdxs = []int32{
 	7,  // 0: tamp.v1.ImportRequest.runs:type_name -> tamp.v1.Run
 	8,  // 1: tamp.v1.ImportRequest.sequences:type_name -> tamp.v1.Sequence
 	9,  // 2: tamp.v1.ImportRequest.joining:type_name -> tamp.v1.Joining
-	10, // 3: tamp.v1.ImportResponse.table:type_name -> tamp.v1.Table
-	7,  // 4: tamp.v1.SubmitJobRequest.inputs:type_name -> tamp.v1.Run
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	10, // 3: tamp.v1.ImportRequest.declare:type_name -> tamp.v1.DeclareSchemaRequest
+	11, // 4: tamp.v1.ImportResponse.table:type_name -> tamp.v1.Table
+	7,  // 5: tamp.v1.SubmitJobRequest.inputs:type_name -> tamp.v1.Run
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_adopt_proto_init() }
@@ -620,6 +633,7 @@ func file_proto_tamp_v1_adopt_proto_init() {
 		return
 	}
 	file_proto_tamp_v1_join_proto_init()
+	file_proto_tamp_v1_schema_proto_init()
 	file_proto_tamp_v1_table_proto_init()
 	file_proto_tamp_v1_adopt_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}

@@ -49,6 +49,20 @@ func (m *ImportRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Declare) > 0 {
+		for iNdEx := len(m.Declare) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Declare[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2d
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if m.Joining != nil {
 		size, err := m.Joining.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -532,6 +546,12 @@ func (m *ImportRequest) SizeVT() (n int) {
 	if m.Joining != nil {
 		l = m.Joining.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Declare) > 0 {
+		for _, e := range m.Declare {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1026,6 +1046,40 @@ func (m *ImportRequest) UnmarshalVT(dAtA []byte) error {
 				m.Joining = &Joining{}
 			}
 			if err := m.Joining.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 720:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Declare", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Declare = append(m.Declare, &DeclareSchemaRequest{})
+			if err := m.Declare[len(m.Declare)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
