@@ -31,7 +31,10 @@ func TestLostOutputsOfRandomHistoriesAreRebuilt(t *testing.T) {
 	c, random := startCluster().Client, rand.New(rand.NewPCG(*historySeed, 0))
 	var histories []*history
 	for i := range uint64(tables) {
-		table := newMergedTable(t, tampv1.MergeRule_MERGE_RULE_NEWEST_WINS, []uint64{0, 1}[i%2])
+		table := newMergedTable(t, tampv1.MergeRule_MERGE_RULE_NEWEST_WINS, []uint64{0, 1, 0}[i%3])
+		if i%3 == 2 { // So small that merges go in slices.
+			must(c.AlterTable(t.Context(), &tampv1.AlterTableRequest{Table: table, Policy: &tampv1.Policy{FullRunBytes: 300, TargetFileBytes: 150}}))
+		}
 		histories = append(histories, &history{table, rand.New(rand.NewPCG(*historySeed, i+1)), map[string]string{}, map[string]bool{}})
 	}
 	inEach := func(step func(*history)) {
@@ -54,6 +57,11 @@ func TestLostOutputsOfRandomHistoriesAreRebuilt(t *testing.T) {
 		h.step(t)
 		h.mergeEverything(t)
 	})
+	if !slices.ContainsFunc(histories, func(h *history) bool {
+		return slices.ContainsFunc(h.merges(t), func(merge *tampv1.PastMerge) bool { return len(merge.OtherPrefixes) > 0 })
+	}) {
+		t.Error("no merge went in slices")
+	}
 	for i, h := range histories {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {
 			t.Parallel()
@@ -114,15 +122,22 @@ func (h *history) mergeNeighbours(t *testing.T) {
 	must(c.AlterTable(t.Context(), &tampv1.AlterTableRequest{Table: h.table, MergingPaused: new(true)}))
 }
 
+func (h *history) merges(t *testing.T) (all []*tampv1.PastMerge) {
+	for _, f := range liveFiles(t, h.table) {
+		all = append(all, must(startCluster().Client.TraceFile(t.Context(), h.table, f.Path)).Merges...)
+	}
+	return all
+}
+
 // loseOutputs deletes from the store some of the files that merges wrote, of every generation. Every ingest survives.
 func (h *history) loseOutputs(t *testing.T) {
 	paths := map[string]bool{}
 	for _, f := range liveFiles(t, h.table) {
 		paths[f.Path] = true
-		for _, merge := range must(startCluster().Client.TraceFile(t.Context(), h.table, f.Path)).Merges {
-			for _, path := range merge.Inputs {
-				paths[path] = true
-			}
+	}
+	for _, merge := range h.merges(t) {
+		for _, path := range merge.Inputs {
+			paths[path] = true
 		}
 	}
 	share := 0.3 + h.random.Float64()

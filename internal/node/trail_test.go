@@ -24,6 +24,7 @@ import (
 func inOutage(t *testing.T) (c *testCluster, diskShort *atomic.Bool) {
 	c, diskShort = emptyCluster(t, 3, 1, 3), &atomic.Bool{}
 	c.genesis.Settings = &tampv1.Settings{Store: &tampv1.Store{Endpoint: "http://store.invalid", Bucket: "b"}, ShipEveryMs: 200}
+	c.genesis.Settings.StoreLeaseMs = new(uint64(0)) // Nothing renews it here either.
 	for _, n := range c.nodes {
 		n.cfg.SnapshotFloor = 1000 // So that little log is kept for others to copy.
 		n.cfg.diskSpace = func() (size, free uint64) {

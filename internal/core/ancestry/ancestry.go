@@ -78,6 +78,9 @@ func Of(path string, trace *tampv1.FileTrace, reading Reading, has func(path str
 	p.has = func(other string) bool { return other != path && has(other) }
 	for _, merge := range trace.GetMerges() {
 		p.makers[merge.GetPrefix()] = merge
+		for _, prefix := range merge.GetOtherPrefixes() {
+			p.makers[prefix] = merge
+		}
 	}
 	// Opening one merge can rule out a file that an earlier step has chosen, so repeat until a pass opens none.
 	for {
@@ -113,7 +116,7 @@ func Orders(trace *tampv1.FileTrace) iter.Seq[*tampv1.FileTrace] {
 				return
 			}
 			first := trace.Merges[i]
-			merges[i] = &tampv1.PastMerge{Prefix: first.Prefix, Position: first.Position, DeadEnd: first.DeadEnd, OrderGuessed: true}
+			merges[i] = &tampv1.PastMerge{Prefix: first.Prefix, OtherPrefixes: first.OtherPrefixes, Position: first.Position, DeadEnd: first.DeadEnd, OrderGuessed: true}
 			for _, index := range first.OtherOrders[choices[i]].Indexes {
 				merges[i].Inputs = append(merges[i].Inputs, first.Inputs[index])
 			}

@@ -56,7 +56,7 @@ func (t *tracer) follow(token Origin, name string) bool {
 	for queue := []table.Ancestor{{Origin: token, Name: name}}; len(queue) > 0; queue = queue[1:] {
 		output := queue[0]
 		past, known := t.removals[output.Origin]
-		if !known || t.found[output.Origin] != nil {
+		if !known || t.found[past.Tokens[0]] != nil {
 			continue
 		}
 		if t.named > maxTracedFiles {
@@ -64,13 +64,16 @@ func (t *tracer) follow(token Origin, name string) bool {
 		}
 		inputs := t.removals.InputsOf(output.Origin, t.ages, 0)
 		merge := &tampv1.PastMerge{
-			Prefix: t.im.Path(output.Origin, rules.MarkOf(output.Name)), Position: uint64(past.Position),
+			Prefix: t.im.Path(past.Tokens[0], rules.MarkOf(output.Name)), Position: uint64(past.Position),
 			OrderGuessed: past.OrderGuessed(), OtherOrders: t.removals.OtherOrders(output.Origin, t.ages, inputs),
+		}
+		for _, token := range past.Tokens[1:] {
+			merge.OtherPrefixes = append(merge.OtherPrefixes, t.im.Path(token, rules.MarkOf(output.Name)))
 		}
 		for _, in := range inputs {
 			merge.Inputs = append(merge.Inputs, t.im.Path(in.Origin, in.Name))
 		}
-		queue, t.found[output.Origin], t.named = append(queue, inputs...), merge, t.named+len(inputs)
+		queue, t.found[past.Tokens[0]], t.named = append(queue, inputs...), merge, t.named+len(inputs)+len(merge.OtherPrefixes)
 	}
 	return true
 }

@@ -33,8 +33,10 @@ func (a Age) compare(b Age) int {
 	return cmp.Or(cmp.Compare(a.backup, b.backup), cmp.Compare(a.counter, b.counter))
 }
 
-// A PastMerge is what the records of removed files say of one job.
+// A PastMerge is what the records of removed files say of one job, or of the slices that replaced some files together.
 type PastMerge struct {
+	// Tokens wrote the outputs. The least is first.
+	Tokens []runstore.Origin
 	// Position is that of the run which the outputs joined.
 	Position runstore.Position
 	// The inputs, oldest first. They are in one list, unless a backup kept some of them below level 5.
@@ -42,10 +44,10 @@ type PastMerge struct {
 }
 
 // OrderGuessed reports whether no record gives the whole order of the inputs.
-func (m PastMerge) OrderGuessed() bool { return len(m.lists) > 1 }
+func (m *PastMerge) OrderGuessed() bool { return len(m.lists) > 1 }
 
-// Removals has a cell's merges, by the token that wrote the outputs.
-type Removals map[runstore.Origin]PastMerge
+// Removals has a cell's merges, by each token that wrote outputs.
+type Removals map[runstore.Origin]*PastMerge
 
 func (im *Image) RemovalsIn(cell runstore.Cell) Removals {
 	found := Removals{}
@@ -61,14 +63,19 @@ func (im *Image) RemovalsIn(cell runstore.Cell) Removals {
 		if len(list) == 0 {
 			return
 		}
-		lists := found[by.From].lists
-		// Ranks give the order, and so does that in which a merge's kept records were written.
-		if last := len(lists) - 1; last >= 0 && (by.Rank != 0 || isKept(backup) && isKept(lists[last][0].Backup)) {
-			lists[last] = append(lists[last], list...)
-		} else {
-			lists = append(lists, list)
+		merge := found[by.From]
+		if merge == nil {
+			merge = &PastMerge{Tokens: slices.Collect(by.Tokens), Position: by.At.Position}
+			for _, token := range merge.Tokens {
+				found[token] = merge
+			}
 		}
-		found[by.From] = PastMerge{by.At.Position, lists}
+		// Ranks give the order, and so does that in which a merge's kept records were written.
+		if last := len(merge.lists) - 1; last >= 0 && (by.Rank != 0 || isKept(backup) && isKept(merge.lists[last][0].Backup)) {
+			merge.lists[last] = append(merge.lists[last], list...)
+		} else {
+			merge.lists = append(merge.lists, list)
+		}
 	}
 	for record := range im.state.UnneededLog.All {
 		add(record.By, record.Files, 0) // Imports are a table's first files.
@@ -80,10 +87,19 @@ func (im *Image) RemovalsIn(cell runstore.Cell) Removals {
 	for record := range im.state.Garbage.All {
 		add(record.By, record.Files, NoBackup)
 	}
-	for _, merge := range found {
+	for merge := range found.each {
 		slices.SortStableFunc(merge.lists[0], func(a, b Ancestor) int { return cmp.Compare(a.rank, b.rank) })
 	}
 	return found
+}
+
+// each yields every merge once, in no order.
+func (r Removals) each(yield func(*PastMerge) bool) {
+	for token, merge := range r {
+		if token == merge.Tokens[0] && !yield(merge) {
+			return
+		}
+	}
 }
 
 // DeadEnds returns the merges before a token's whose outputs are neither in a record nor among some live files, the latest first.
@@ -92,14 +108,14 @@ func (r Removals) DeadEnds(before runstore.Origin, live []runstore.File) (ends [
 	for i := range live {
 		hasOutput[live[i].Origin] = true
 	}
-	for _, merge := range r {
+	for merge := range r.each {
 		for _, in := range slices.Concat(merge.lists...) {
 			hasOutput[in.Origin] = true
 		}
 	}
-	for token := range r {
-		if !hasOutput[token] && token.Counter < before.Counter {
-			ends = append(ends, token)
+	for merge := range r.each {
+		if merge.Tokens[0].Counter < before.Counter && !slices.ContainsFunc(merge.Tokens, func(token runstore.Origin) bool { return hasOutput[token] }) {
+			ends = append(ends, merge.Tokens[0])
 		}
 	}
 	slices.SortFunc(ends, func(a, b runstore.Origin) int { return cmp.Compare(b.Counter, a.Counter) })
@@ -156,7 +172,7 @@ func (r Removals) InputsOf(token runstore.Origin, ages map[runstore.Origin]Age, 
 func (r Removals) ageOf(f Ancestor, ages map[runstore.Origin]Age) Age {
 	if _, known := ages[f.Origin]; !known {
 		ages[f.Origin] = Age{f.Backup, f.Origin.Counter}
-		for _, in := range slices.Concat(r[f.Origin].lists...) {
+		for _, in := range slices.Concat(cmp.Or(r[f.Origin], &PastMerge{}).lists...) {
 			if older := r.ageOf(in, ages); older.compare(ages[f.Origin]) < 0 {
 				ages[f.Origin] = older
 			}

@@ -205,7 +205,9 @@ type PastMerge struct {
 	// The position of the run that the outputs joined.
 	Position uint64 `protobuf:"varint,5,opt,name=position,proto3" json:"position,omitempty"`
 	// No output of this merge is known, as when tombstones hid all its rows. The file does not descend from it.
-	DeadEnd       bool `protobuf:"varint,6,opt,name=dead_end,json=deadEnd,proto3" json:"dead_end,omitempty"`
+	DeadEnd bool `protobuf:"varint,6,opt,name=dead_end,json=deadEnd,proto3" json:"dead_end,omitempty"`
+	// A merge in slices has a prefix for each slice. These are the others.
+	OtherPrefixes []string `protobuf:"bytes,7,rep,name=other_prefixes,json=otherPrefixes,proto3" json:"other_prefixes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -280,6 +282,13 @@ func (x *PastMerge) GetDeadEnd() bool {
 		return x.DeadEnd
 	}
 	return false
+}
+
+func (x *PastMerge) GetOtherPrefixes() []string {
+	if x != nil {
+		return x.OtherPrefixes
+	}
+	return nil
 }
 
 type InputOrder struct {
@@ -443,14 +452,15 @@ const file_proto_tamp_v1_rebuild_proto_rawDesc = "" +
 	"\tFileTrace\x12*\n" +
 	"\x06merges\x18\x01 \x03(\v2\x12.tamp.v1.PastMergeR\x06merges\x12\x1c\n" +
 	"\ttruncated\x18\x02 \x01(\bR\ttruncated\x12-\n" +
-	"\aingests\x18\x03 \x03(\v2\x13.tamp.v1.PastIngestR\aingests\"\xcf\x01\n" +
+	"\aingests\x18\x03 \x03(\v2\x13.tamp.v1.PastIngestR\aingests\"\xf6\x01\n" +
 	"\tPastMerge\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
 	"\x06inputs\x18\x02 \x03(\tR\x06inputs\x126\n" +
 	"\fother_orders\x18\x03 \x03(\v2\x13.tamp.v1.InputOrderR\votherOrders\x12#\n" +
 	"\rorder_guessed\x18\x04 \x01(\bR\forderGuessed\x12\x1a\n" +
 	"\bposition\x18\x05 \x01(\x04R\bposition\x12\x19\n" +
-	"\bdead_end\x18\x06 \x01(\bR\adeadEnd\"&\n" +
+	"\bdead_end\x18\x06 \x01(\bR\adeadEnd\x12%\n" +
+	"\x0eother_prefixes\x18\a \x03(\tR\rotherPrefixes\"&\n" +
 	"\n" +
 	"InputOrder\x12\x18\n" +
 	"\aindexes\x18\x01 \x03(\rR\aindexes\"D\n" +

@@ -162,6 +162,15 @@ func (m *PastMerge) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.OtherPrefixes) > 0 {
+		for iNdEx := len(m.OtherPrefixes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.OtherPrefixes[iNdEx])
+			copy(dAtA[i:], m.OtherPrefixes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OtherPrefixes[iNdEx])))
+			i--
+			dAtA[i] = 0x3a
+		}
+	}
 	if m.DeadEnd {
 		i--
 		if m.DeadEnd {
@@ -434,6 +443,12 @@ func (m *PastMerge) SizeVT() (n int) {
 	}
 	if m.DeadEnd {
 		n += 2
+	}
+	if len(m.OtherPrefixes) > 0 {
+		for _, s := range m.OtherPrefixes {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -930,6 +945,38 @@ func (m *PastMerge) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DeadEnd = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherPrefixes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OtherPrefixes = append(m.OtherPrefixes, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
