@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func TestOnlyTheEndOfALongBurstAsksForALink(t *testing.T) {
+func TestOnlyTheEndOfABurstAsksForALink(t *testing.T) {
 	inWorld(t, func(w *world) {
 		linksAfterJobs := func(gap time.Duration) (wanted int) {
 			for range 20 {
@@ -19,6 +19,9 @@ func TestOnlyTheEndOfALongBurstAsksForALink(t *testing.T) {
 		}
 		if trickle, burst := linksAfterJobs(2*deleteDelay), linksAfterJobs(time.Second); trickle != 0 || burst != 1 {
 			w.Errorf("a trickle asked for %d links, and a burst for %d; want 0 and 1", trickle, burst)
+		}
+		if short := linksAfterJobs(50 * time.Millisecond); short != 1 {
+			w.Errorf("a short burst asked for %d links, not 1", short)
 		}
 	})
 }
