@@ -94,8 +94,8 @@ func TestAClusterOnMinIOMergesInPartsAndLeavesOnlyLiveFiles(t *testing.T) {
 		}
 	}
 	info, err := core.StatObject(ctx, config.Bucket, listing.Runs[0].Files[0].Path, minio.StatObjectOptions{})
-	if must(err); !strings.HasSuffix(info.ETag, "-3") {
-		t.Errorf("the output's ETag is %s, not that of three parts", info.ETag)
+	if must(err); !strings.HasSuffix(info.ETag, "-2") {
+		t.Errorf("the output's ETag is %s, not that of two parts", info.ETag)
 	}
 	must(format.Scan(ctx, store, sstable.Format, listing.Table.Spec, listing.Runs, func(_ *tampv1.Run, row *format.Row) error {
 		if len(want) == 0 || !bytes.Equal(row.Key, want[0].Key) || !bytes.Equal(row.Value, want[0].Value) {

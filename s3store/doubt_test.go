@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/hedge"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -177,4 +178,19 @@ func TestAChecksumWithNoTypeMayBeOfThePartsThatTheETagCounts(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Put must keep its path, and the programs that call it count on it to outlast such errors.
+func TestKnownBugAPlainPutIsRepeatedUnderItsPathAfterAnInternalError(t *testing.T) {
+	var tries atomic.Int32
+	s := through(t, nil, func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
+		if w.Header().Set("Etag", `"x"`); tries.Add(1) == 1 {
+			refuse(w, r, http.StatusInternalServerError, "InternalError")
+		}
+	})
+	var wrong error
+	if _ = put(t.Context(), s, "a", nil); tries.Load() > 1 {
+		wrong = errors.New("one path was written twice")
+	}
+	known.Bug(t, wrong)
 }

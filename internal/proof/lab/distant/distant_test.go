@@ -32,10 +32,10 @@ func TestTampsClientGetsBackWhatItStoredAndIsBilledForIt(t *testing.T) {
 	_, _ = rand.NewChaCha8([32]byte{}).Read(large)
 	must(t, client.Put(t.Context(), "large", bytes.NewReader(large), int64(len(large))))
 	must(t, client.Copy(t.Context(), "large", "a copy+1", int64(len(large))))
-	body, err := client.Get(t.Context(), "a copy+1", 16<<20-5, 10)
+	body, err := client.Get(t.Context(), "a copy+1", 33<<19-5, 10)
 	must(t, err)
 	defer body.Close()
-	if got, err := io.ReadAll(body); err != nil || !bytes.Equal(got, large[16<<20-5:][:10]) {
+	if got, err := io.ReadAll(body); err != nil || !bytes.Equal(got, large[33<<19-5:][:10]) {
 		t.Errorf("the range across two parts is %x, %v", got, err)
 	}
 
@@ -55,8 +55,8 @@ func TestTampsClientGetsBackWhatItStoredAndIsBilledForIt(t *testing.T) {
 		t.Errorf("the store has %v, %v", left, err)
 	}
 
-	// 1,004 PUTs, two POSTs, a copy and three listings are dear; a HEAD and a GET are cheap.
-	if u := store.Bill()["writer"]; u.DeletedKeys != 1001 || u.BytesWritten != 33<<20+1001 || u.Dollars != 0.005051 {
+	// 1,003 PUTs, two POSTs, a copy and three listings are dear; a HEAD and a GET are cheap.
+	if u := store.Bill()["writer"]; u.DeletedKeys != 1001 || u.BytesWritten != 33<<20+1001 || u.Dollars != 0.005046 {
 		t.Errorf("the bill is %+v", u)
 	}
 }
