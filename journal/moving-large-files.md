@@ -1,6 +1,6 @@
 # Moving large files, and what is left of a merge
 
-**Decision, which stands.** A merge streams each large input through one request, and uploads an output from where it lies while it writes the next. Every request goes through net/http's own transport.
+**Decision, which [cheaper requests](requests-on-the-callers-goroutine.md) and [larger parts](the-bill-for-a-backfill.md) have since changed in part.** A merge streams each large input through one request, and uploads an output from where it lies while it writes the next. Every request goes through net/http's own transport.
 This overturns the client's own pool of connections in [cheaper requests](real-files.md), and the windows and part buffers of [sstables](sstables-by-blocks.md) and [Parquet](parquet-by-columns.md).
 
 ## The problem

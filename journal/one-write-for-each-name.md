@@ -21,7 +21,10 @@ A request whose body was not all sent cannot be stored, so it is repeated under 
 | What is written | After doubt |
 | --- | --- |
 | A table's file, by a worker, a writer, a repair or a table's restore | Another name under the same lease. The collector sweeps the first as an orphan. The second copy of a late upload has its own name from the start. |
-| An upload in parts | It starts again under another name. A part cannot take another number, since S3 wants consecutive ones with checksums. A part that the store answered with its own 5xx is sent again, or a file of a thousand parts would seldom finish. |
+| A part of an upload | [Another number](#parts) |
+| The completion of an upload in parts | Another name, to which the server copies the object if it is there with the right checksum. Otherwise the upload starts again. |
+| An import's copy of a Hive file | [Another folder](#an-imports-copies) |
+| An output that a merger uploaded with its own client | [A copy, whether or not there was doubt](#other-clients-retries) |
 | A salvage's copy | Another lease, since its files keep their names |
 | Iceberg's manifests, metadata and stand-ins | Another name in the edition's folder |
 | Iceberg's manifest list, which is named after its snapshot | Another snapshot |
@@ -45,14 +48,47 @@ In a store that needs 3 s for every write, no link would then ever count. So the
 Such a link made every search for the head fail, and before this change a leader that was killed could already leave one. A search now passes over it as damaged, if no later link of its turn shows that it was answered.
 A restore cannot tell it from a confirmed link that was lost, so it asks for consent, as it does for any damaged last link.
 
+## Parts
+
+At first a lost answer started the whole upload again, and the eighth ended it. A part that the store answered with its own 5xx was repeated under its number, or a file of a thousand parts would seldom have finished. So one rule was slow, and the other unsafe.
+
+| Option | Outcome |
+| --- | --- |
+| Repeat the part under its number, and read the object back | Not built. The object may read well and yet be on too few drives. |
+| Leave gaps between numbers, and check each part by its MD5, which every server allows | Not built. An MD5 costs about as much CPU as a merge that copies blocks. |
+| Number in a row, and after doubt renumber that part and all later ones | Not built. A file of the default size has all its parts in flight at once, so half would be sent again. |
+| Leave gaps from the start, with CRC32Cs, except on Amazon's S3 | Chosen. Each part has eight numbers, and a lost answer costs one part. |
+
+Gaps worked on `tamp store`, SeaweedFS, Garage, and MinIO with one drive, with four, and with four and encryption.
+AWS's guide says that parts with checksums must be consecutive, and that a repeated part replaces the earlier one. So a server that calls itself `AmazonS3` gets the same number again. That was tested only against a stand-in.
+Any other server that refuses gaps costs a process one upload, and from then on doubt restarts an upload there.
+
+## An import's copies
+
+A repeated import must know a file that it has already added, even after a merge has replaced it. The ledger does that by path, which is why a copy had one name.
+
+| Option | Outcome |
+| --- | --- |
+| Always upload in parts, and have a repeat abort the earlier upload first | Not built. Two imports at once could still both complete. |
+| A folder for each try, and a mark in the store that lists the tries | Not built. If a mark is lost, the rows double. |
+| A folder for each try, and the ledger also gets the path without that folder | Chosen. It needs level 5, so below that an import makes no copies. |
+
+An empty object beside a copy says that its write was answered. A repeat takes such a copy, so a large import still goes on where it stopped. A copy with no answer stays in the bucket, and keeps a deletion of its rows from being called erased.
+
+## Other clients' retries
+
+**s3fs** repeats a write in three layers. Its own count and botocore's can be set. A stand-in for s3fs passed with those two off, and the real one (2026.9) still wrote a key twice: aiohttp sends a PUT again if its connection breaks. So the body refuses to be read a second time.
+pyarrow 25 did not repeat a write, even on a connection that it had used before.
+
+**A merger's own client** cannot be seen at all. So the worker has the server copy each output that neither its task nor its own `s3store` wrote cleanly. Amazon's S3 replaces objects atomically, and needs no copy.
+
 ## Writes that keep their name
 
-- An import names its copies of files with Hive's partition columns after their originals, so that it can be repeated. If it is repeated while its last write is still on the way, the two can race. The original stays.
 - Putting back an exact copy of a file, and mending a piece of a checkpoint, write only over an object that is already damaged or missing. If that is cut off, nothing more is lost.
 - The first writer of a note also makes one try at its plain name, for members of level 4. The note stands without it.
-- The marks that the third release's backups and the migration from it need have names that those releases read. They are repeated only when the whole step is.
-- A merger that uploads by itself, and a Python filesystem other than pyarrow's `S3FileSystem`, repeat writes by their own rules.
+- The marks of the third release's backups, and the migration's last stamp, each have a second object with a random ending, which this release reads. Earlier releases read exactly one name. If that is not listed, a repeated step must either write it again or leave them with no mark, and it writes it.
+- A plain `Put` is repeated after the store's own 5xx, since its caller has chosen the name and may have no other. A writer's own S3 client, and a Python filesystem of an unknown kind, repeat by their own rules. No worker stands between those and the commit.
 
 ## Cost
 
-A spare copy stays until the next sweep of the whole folder. An upload in parts sends all its parts again after a lost answer, so it cannot finish in a store that loses every other answer, as it used to.
+A spare copy stays until the next sweep of the whole folder. Python has pyarrow upload files of over 32 MiB in parts, so one lost answer sends such a file again, as a single request.

@@ -134,7 +134,7 @@ func TestAPromiseIsShippedAtOnce(t *testing.T) {
 	})
 }
 
-func TestOnlyMuchGarbageGetsALinkBeforeItsTime(t *testing.T) {
+func TestWhileMergesGoOnOnlyMuchGarbageGetsALinkBeforeItsTime(t *testing.T) {
 	inCluster(t, onebox.Options{Shards: 2, Settings: &tampv1.Settings{ShipEveryMs: 60_000}}, func(c onebox.Table) {
 		for c.Shard == 0 {
 			c = c.Create(c.Name + "t")
@@ -144,8 +144,8 @@ func TestOnlyMuchGarbageGetsALinkBeforeItsTime(t *testing.T) {
 			for range 200 {
 				c.Ingest(1)
 				c.Merge()
+				time.Sleep(100 * time.Millisecond)
 			}
-			time.Sleep(10 * time.Second)
 			c.WantFiles(state, first...)
 		}
 	})
