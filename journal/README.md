@@ -124,6 +124,9 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Cheaper requests](real-files.md) | What made small objects cheaper, in the S3 client and the local store? |
 | [Lanes](lanes.md) | How does one table use many of a store's ranges of keys? |
 | [Moving large files](moving-large-files.md) | How do inputs and outputs travel, and what is left of a merge's cost? |
+| [The bill for a backfill](the-bill-for-a-backfill.md) | Which requests does a large file need? |
+| [Pacing by the share that is refused](pacing-by-the-share-refused.md) | When does `SlowDown` mean that Tamp should send less? |
+| [Requests on the caller's goroutine](requests-on-the-callers-goroutine.md) | What must a small request cost, and how long must garbage wait? |
 | [One write for each name](one-write-for-each-name.md) | What is done about a write that got no answer? |
 | [Waiting for a distant store](waiting-for-a-distant-store.md) | What do workers and commands do while the store answers? |
 | [Frames without a search](frames-without-a-search.md) | How much of Zstandard's work does a Parquet merge need? |

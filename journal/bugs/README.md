@@ -3,6 +3,7 @@
 One file for each. Models found them all. [The README](../../docs/known-issues.md) lists those that are open.
 
 - [A restore from a lagging copy lost merged rows](a-lagging-copy-loses-merged-rows.md)
+- [Five kinds of write still shared a name](writes-that-still-shared-a-name.md)
 - [An abandoned upload destroyed a committed file](an-abandoned-upload-destroyed-a-file.md)
 - [Sound files on Garage were called damaged](sound-files-on-garage-were-called-damaged.md)
 - [Init said "ready" after its check of the store had failed](init-said-ready-after-a-failed-check.md)
@@ -526,6 +527,7 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 - [isin took a frame's labels](isin-took-a-frames-labels.md)
 - [Three ways in which a job waited beside idle workers](jobs-that-waited-for-a-worker-who-never-came.md)
 - [A deletion took rows that its author had not named](literals-that-meant-other-rows.md)
+- [Two stores' refusals were misread](two-stores-refusals-were-misread.md)
 - [MinIO's restart hides abandoned uploads (open)](minio-restart-hides-abandoned-uploads.md)
 - [Moves forgot files that were in no table](moves-forgot-files-in-no-table.md)
 - [New keys were not read when the embedded store refused the old](new-store-keys-were-not-read.md)
