@@ -4,6 +4,8 @@ import (
 	"io"
 	"slices"
 	"sync"
+
+	"github.com/quarrystone/tamp/format/internal/prefix"
 )
 
 // Rows pass through a merge in batches, since each step is much quicker in a short loop of its own. A batch is small enough
@@ -29,12 +31,24 @@ type Entry struct {
 	follows bool
 }
 
+// compareWith orders the row's key against the previous one, and returns how many bytes they share. The reader's figure is used
+// only for a previous key of the same batch.
+func (e *Entry) compareWith(last []byte, sameBatch bool) (shared, order int) {
+	if at := e.Shared; sameBatch && at < len(e.Key) && at < len(last) && e.Key[at] != last[at] {
+		return at, int(e.Key[at]) - int(last[at])
+	}
+	shared = prefix.Shared(e.Key, last)
+	return shared, compareAt(e.Key, last, shared)
+}
+
 // A Batch is the memory for some rows that follow each other.
 type Batch struct {
 	// Rows has its length set by the reader, within its capacity. The reader sets each one's Row and Shared.
 	Rows []Entry
 	// Bytes is for the reader to build keys in. It may be replaced by a larger slice.
 	Bytes []byte
+	// used is the most rows that it has had.
+	used int
 }
 
 // A BatchReader gives several rows for each call.
@@ -45,14 +59,60 @@ type BatchReader interface {
 	NextRows(into *Batch) error
 }
 
-var batchPool = sync.Pool{New: func() any { return &Batch{Rows: make([]Entry, batchRows), Bytes: make([]byte, batchBytes)} }}
+var batchPool = sync.Pool{New: func() any { return &Batch{Rows: make([]Entry, 0, batchRows), Bytes: make([]byte, batchBytes)} }}
 
 func (b *Batch) release() {
 	// Rows would keep their reader's buffers from being freed.
-	clear(b.Rows[:cap(b.Rows)])
+	clear(b.Rows[:max(b.used, len(b.Rows))])
+	b.Rows, b.used = b.Rows[:0], 0
 	if len(b.Bytes) <= 2*batchBytes {
 		batchPool.Put(b)
 	}
+}
+
+func (b *Batch) fill(from BatchReader) error {
+	b.used = max(b.used, len(b.Rows))
+	return from.NextRows(b)
+}
+
+// A queue holds copies of the rows that a [RunWriter] was given one at a time, until they make a batch.
+type queue struct {
+	rows  [batchRows]Entry
+	order [batchRows]*Entry
+	count int
+	bytes []byte
+}
+
+var queuePool = sync.Pool{New: func() any {
+	q := &queue{bytes: make([]byte, 0, batchBytes)}
+	for i := range q.order {
+		q.order[i] = &q.rows[i]
+	}
+	return q
+}}
+
+// push copies a row, unless there is no room. shared is what its key has in common with the last one's.
+func (q *queue) push(row *Row, shared int) (hadRoom bool) {
+	start := len(q.bytes)
+	if q.count == batchRows || len(row.Key)+len(row.Value) > cap(q.bytes)-start {
+		return false
+	}
+	q.bytes = append(append(q.bytes, row.Key...), row.Value...)
+	e := &q.rows[q.count]
+	e.Key, e.Value = q.bytes[start:start+len(row.Key)], q.bytes[start+len(row.Key):]
+	e.Deleted, e.Shared, e.follows = row.Deleted, shared, true
+	q.count++
+	return true
+}
+
+// drain returns the rows with their digests. They last until the next push.
+func (q *queue) drain() []*Entry {
+	rows := q.order[:q.count]
+	for _, e := range rows {
+		e.Digest = e.Hash()
+	}
+	q.count, q.bytes = 0, q.bytes[:0]
+	return rows
 }
 
 // batching makes batches for a Reader that has none.

@@ -133,22 +133,27 @@ func (c *cursor) passBlock() (err error) {
 var errWrongDescription = errors.New("a block's rows are not those that its description gives")
 
 // checkBlock decodes a reader's next block, and compares it with its description.
-func checkBlock(from Reader, block *Block) error {
-	var row Row
+func checkBlock(from BatchReader, block *Block) error {
+	batch := batchPool.Get().(*Batch)
+	defer batch.release()
 	var found merging.Sum
-	last := bytes.Clone(block.First)
-	for found.Rows < block.Rows {
-		if err := from.Next(&row); err != nil {
+	var held []byte
+	for last := block.First; found.Rows < block.Rows; last = held {
+		if err := batch.fill(from); err != nil {
 			return fmt.Errorf("reading a block: %w", err)
 		}
-		order := bytes.Compare(row.Key, last)
-		if order < 0 || found.Rows == 0 && order != 0 || found.Rows > 0 && order == 0 && !block.Repeats {
-			return errWrongDescription
+		for i := range batch.Rows {
+			e := &batch.Rows[i]
+			_, order := e.compareWith(last, i > 0)
+			if order < 0 || found.Rows == 0 && order != 0 || found.Rows > 0 && order == 0 && !block.Repeats {
+				return errWrongDescription
+			}
+			last = e.Key
+			found.Add(e.sum(e.Hash()))
 		}
-		last = append(last[:0], row.Key...)
-		found.Add(row.sum(row.Hash()))
+		held = append(held[:0], last...)
 	}
-	if found != block.Sum || !bytes.Equal(last, block.Last) {
+	if found != block.Sum || !bytes.Equal(held, block.Last) {
 		return errWrongDescription
 	}
 	return nil

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/format/internal/merging"
-	"github.com/quarrystone/tamp/format/internal/prefix"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
@@ -166,7 +165,7 @@ func (c *cursor) read() (more bool, err error) {
 			case block == nil || c.shared && c.ledger.Slice.Beyond(block.First):
 				return false, c.checkEnd()
 			case !c.shared || c.rows > 0 || !c.ledger.Slice.Below(block.First):
-				c.block, c.ahead = block, append(c.batch.Rows[:0], Entry{Row: Row{Key: block.First, Older: true}})
+				c.block, c.ahead = block, append(c.batch.Rows[:0], Entry{Row: Row{Older: true}})
 				c.ahead[0].Key = append(slices.Grow(c.batch.Bytes[:0], len(block.First)+keyPadding), block.First...)
 				return true, c.begin()
 			}
@@ -186,7 +185,7 @@ func (c *cursor) read() (more bool, err error) {
 
 // readBatch sets ahead to those of the reader's next rows that are in the slice.
 func (c *cursor) readBatch() error {
-	if err := c.reader.NextRows(c.batch); err != nil {
+	if err := c.batch.fill(c.reader); err != nil {
 		return err
 	}
 	rows := c.batch.Rows
@@ -228,12 +227,9 @@ func (c *cursor) checkOrder(from int) error {
 		if cap(e.Key)-len(e.Key) < keyPadding {
 			e.Key = slices.Grow(slices.Clip(e.Key), keyPadding)
 		}
-		shared := e.Shared
-		if i == 0 || shared >= min(len(e.Key), len(last)) || e.Key[shared] == last[shared] {
-			shared = prefix.Shared(e.Key, last)
-		}
+		shared, order := e.compareWith(last, i > 0)
 		e.Shared, e.follows = shared, false
-		switch order := compareAt(e.Key, last, shared); {
+		switch {
 		case len(e.Key) > MaxKeyBytes:
 			return fmt.Errorf("row %d has a key of %d bytes, and the limit is %d", c.rows+uint64(i)+1, len(e.Key), MaxKeyBytes)
 		case order > 0 || !c.started:

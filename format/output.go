@@ -35,6 +35,8 @@ type RunWriter struct {
 	// blocks is the same writer, if it takes blocks. copies are those that it has taken.
 	blocks BlockWriter
 	copies merging.Copies
+	// queue is nil until a row is put off.
+	queue *queue
 	// These make a batch of one row.
 	single Entry
 	singly [1]*Entry
@@ -53,11 +55,43 @@ func NewRunWriter(ctx context.Context, task *worker.Task, f Format) (*RunWriter,
 }
 
 // Add appends a row to the run. Keys must rise; in an append-only table they may also repeat.
-func (w *RunWriter) Add(row *Row) error { return w.addHashed(row, row.Hash()) }
+func (w *RunWriter) Add(row *Row) error {
+	if w.blocks != nil && w.err == nil && w.enqueue(row) {
+		return nil
+	}
+	w.flush()
+	return w.addHashed(row, row.Hash())
+}
+
+// enqueue puts off a small row that is sure to be taken. Any other is added at once, so that Add returns its error.
+func (w *RunWriter) enqueue(row *Row) (isQueued bool) {
+	if w.out == nil || w.nextHides || row.Origin != nil || row.Deleted && w.ledger.AppendOnly || len(row.Key) > MaxKeyBytes || len(row.Value) > maxCopiedValueBytes {
+		return false
+	}
+	if w.queue == nil {
+		w.queue = queuePool.Get().(*queue)
+	}
+	last := w.ledger.LastKey()
+	if w.queue.count > 0 {
+		last = w.queue.rows[w.queue.count-1].Key
+	}
+	shared := prefix.Shared(row.Key, last)
+	return w.ledger.AllowsInRun(compareAt(row.Key, last, shared)) && w.queue.push(row, shared)
+}
+
+// flush leaves any error in w.err.
+func (w *RunWriter) flush() {
+	if w.queue != nil && w.queue.count > 0 {
+		_ = w.addEntries(w.queue.drain())
+	}
+}
 
 // HideDelete says that the next row takes the place of a delete of its key, which is not written. Its file then leaves
 // its count of tombstones unset, so that the value which was deleted is still purged from older files in time.
-func (w *RunWriter) HideDelete() { w.nextHides = true }
+func (w *RunWriter) HideDelete() {
+	w.flush()
+	w.nextHides = true
+}
 
 func (w *RunWriter) addHashed(row *Row, hash uint64) error {
 	w.single.Row, w.single.Digest, w.singly[0] = *row, hash, &w.single
@@ -194,6 +228,10 @@ func (w *RunWriter) UploadInBackground(limit int) (wait func() error) {
 
 // EndRun returns the run's files once all are in the store. A later Add starts another run.
 func (w *RunWriter) EndRun() ([]*tampv1.File, error) {
+	if w.flush(); w.queue != nil {
+		queuePool.Put(w.queue)
+		w.queue = nil
+	}
 	if w.err == nil && w.out != nil {
 		store := w.uploader.Finish
 		if w.waitsLater {

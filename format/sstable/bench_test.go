@@ -35,3 +35,25 @@ func BenchmarkMerge(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/(10*rows), "ns/row")
 }
+
+// BenchmarkWrite writes one file of metrics in memory, as an ingest does.
+func BenchmarkWrite(b *testing.B) {
+	for _, count := range []int{100, 200_000} {
+		b.Run(fmt.Sprint(count), func(b *testing.B) {
+			store, random, rows := memstore.New(), rand.New(rand.NewPCG(1, 1)), make([]format.Row, count)
+			for i := range rows {
+				rows[i].Key = binary.BigEndian.AppendUint64(fmt.Appendf(nil, "t001/pod-%019d/cpu_seconds", i/120), uint64(i%120*15_000))
+				rows[i].Value = binary.BigEndian.AppendUint64(nil, random.Uint64N(1<<(8*(i/120%8))))
+			}
+			budget := worker.NewBudget(1 << 30)
+			for b.Loop() {
+				w := must(format.NewRunWriter(b.Context(), budget.Within(worker.NewTask(&tampv1.Lease{Table: spec}, store, nil)), sstable.Format))
+				for i := range rows {
+					_ = w.Add(&rows[i]) // EndRun returns the first error.
+				}
+				must(w.EndRun())
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N)/float64(count), "ns/row")
+		})
+	}
+}
