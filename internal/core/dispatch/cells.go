@@ -32,6 +32,7 @@ type cell struct {
 	// About how many runs wait for a slot, and what the leader keeps while those are too many. See depth.go.
 	waitingRuns int
 	deep        *deepCell
+	wasDeep     bool
 
 	hints     []hint  // Oldest first.
 	firstHint [1]hint // Room for them, since most cells have only one.
@@ -254,6 +255,10 @@ func (d *Dispatcher) Freed(of *catalog.Table, s catalog.Span, around []catalog.R
 		c.tombstoneMs, c.purgeBlocked = runstore.LongAgo, false
 	}
 	d.makeReady(t, c)
+	// A deep backlog has the longest chain of merges. If each waited behind the table's other cells, the last would run alone.
+	if c.wasDeep && d.ageMs()-c.arrivedMs >= writtenForMs {
+		t.turns.pushFront(c)
+	}
 	// If no run is left in the span, its neighbours stand for the blocks that it was in.
 	emptied := !slices.ContainsFunc(around, func(run catalog.Run) bool { return s.Holds(run.Position) })
 	fanIn := uint64(of.Spec().GetPolicy().GetFanIn())
@@ -376,7 +381,7 @@ func (t *table) served(c *cell) {
 // cellInTurn returns the ready cell that should have the table's next job, or nil.
 func (t *table) cellInTurn() *cell {
 	switch turn, latest, deep := t.grants%4, t.latestCell(), t.deepCells.top(); {
-	case turn != 1 && t.grants%8 != 0 && t.doublings > 0 && t.turns.has(deep.cell):
+	case turn != 1 && t.grants%8 != 0 && deep != nil && t.turns.has(deep.cell):
 		return deep.cell
 	case turn == 1 && latest != nil:
 		return latest

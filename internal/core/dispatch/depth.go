@@ -98,7 +98,7 @@ func (d *Dispatcher) changeDepth(c *cell, runs, excused int) {
 	case c.deep == nil && c.waitingRuns <= target:
 		return
 	case c.deep == nil:
-		c.deep, excused = &deepCell{cell: c, since: d.now, countedAt: d.now}, c.waitingRuns
+		c.deep, c.wasDeep, excused = &deepCell{cell: c, since: d.now, countedAt: d.now}, true, c.waitingRuns
 	}
 	c.deep.excused = max(0, min(c.deep.excused+excused, c.waitingRuns-target))
 	t.deepCells.set(c.deep)

@@ -217,3 +217,18 @@ func TestAboveTheBacklogLimitALiveWriterGoesOnBesideABackfill(t *testing.T) {
 		t.Errorf("the live writer added %d runs and the backfill %d, and the table went from %d to %d", live, backfilled, before, r.runs())
 	}
 }
+
+func TestTheDeepCellOfABacklogIsDoneLongBeforeTheShallowOnes(t *testing.T) {
+	r := newRig(t, nil, "t")
+	for window := range int64(300) {
+		if r.ingest("t", 1+window, ones(10)...); window == 150 {
+			r.ingest("t", 0, ones(1000)...)
+		}
+	}
+	r.pass(2 * time.Second)
+	for jobs := 0; r.runsIn(0) > 1; jobs++ {
+		if r.merge(r.start()); jobs == 30 {
+			t.Fatalf("after %d jobs, the cell has %d runs", jobs, r.runsIn(0))
+		}
+	}
+}
