@@ -144,3 +144,72 @@ func TestOneSlowAnswerDoesNotPutOffTheNextTryOfAFewHeldFiles(t *testing.T) {
 		w.wantObjects(output)
 	})
 }
+
+// The first backup names two files, and the second only their output. That is then merged with ten more.
+func TestALaterBackupsCopyIsReadInThePlaceOfALargeCell(t *testing.T) {
+	for _, test := range []struct {
+		name                        string
+		copyDamaged, liveDamaged    bool
+		liveMissing, firstFilesStay bool
+	}{
+		{name: "only the live file is damaged", liveDamaged: true},
+		{name: "only the copy is damaged", copyDamaged: true},
+		{name: "the copy is lost, and the live file damaged", copyDamaged: true, liveDamaged: true, firstFilesStay: true},
+		{name: "the live file is missing", liveMissing: true, firstFilesStay: true},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				steps := func(id uint64, kinds ...wire.BackupStep_Kind) {
+					for _, kind := range kinds {
+						w.apply(&wire.Command{Op: &wire.Command_Backup{Backup: &wire.BackupStep{Kind: kind, Id: id, Request: id, WallMs: int64(id)}}})
+						w.settle()
+					}
+				}
+				first := w.ingest("t", 2)
+				steps(1, wire.BackupStep_KIND_BEGIN, wire.BackupStep_KIND_COMPLETE)
+				kept := w.merge("t")
+				steps(2, wire.BackupStep_KIND_BEGIN, wire.BackupStep_KIND_COMPLETE)
+				w.ingest("t", 10)
+				live := w.mergeInto("t", 1000)
+				time.Sleep(time.Minute)
+				w.with(func() {
+					if test.liveDamaged {
+						w.damaged = live
+					} else if test.copyDamaged {
+						w.damaged = kept
+					}
+					if test.liveMissing {
+						delete(w.objects, live)
+					} else if test.liveDamaged && test.copyDamaged {
+						delete(w.objects, kept)
+					}
+				})
+				steps(1, wire.BackupStep_KIND_DELETE, wire.BackupStep_KIND_RELEASE)
+				time.Sleep(time.Minute)
+				w.with(func() {
+					if _, stays := w.objects[first[0]]; stays != test.firstFilesStay {
+						w.Errorf("the first backup's files stay: %v", stays)
+					}
+				})
+				// With no later backup, only the live file can vouch for the copy.
+				steps(2, wire.BackupStep_KIND_DELETE, wire.BackupStep_KIND_RELEASE)
+				time.Sleep(time.Minute)
+				w.with(func() {
+					if _, stays := w.objects[kept]; stays != (test.liveMissing || test.liveDamaged && !test.copyDamaged) {
+						w.Errorf("the copy stays: %v", stays)
+					}
+				})
+			})
+		})
+	}
+}
+
+// mergeInto is merge with an output of so many bytes.
+func (w *world) mergeInto(table string, bytes uint64) (output string) {
+	l := w.grant(table)
+	output = l.prefix + "out"
+	w.with(func() { w.objects[output] = int64(bytes) })
+	file := &tampv1.File{Path: output, Bytes: bytes, Rows: w.info(table).Rows, Checksum: new(uint32(soundChecksum))}
+	w.apply(&wire.Command{Op: &wire.Command_Result{Result: rules.ResultOf(&tampv1.CommitRequest{Token: l.token, Runs: []*tampv1.Run{{Files: []*tampv1.File{file}}}})}})
+	return output
+}

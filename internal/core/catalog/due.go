@@ -7,7 +7,7 @@ import (
 )
 
 func (c *Catalog) garbageOf(t *Table) *table.GarbageFacts {
-	return &table.GarbageFacts{Image: t.state.ImageWith(t.state.RunList.FrozenOutputs()), NumberedIn: c.Incarnation(), Dueness: c.dueOf(t), Deletable: c.deletableThrough(t), Claim: c.oldClaimOn(t.state.TableID)}
+	return &table.GarbageFacts{Image: t.state.ImageWith(t.state.RunList.FrozenOutputs()), NumberedIn: c.Incarnation(), Dueness: c.dueOf(t), Deletable: c.deletableThrough(t), Claim: c.oldClaimOn(t.state.TableID), Holds: c.backups.Holds}
 }
 
 func (c *Catalog) dueOf(t *Table) table.Dueness {

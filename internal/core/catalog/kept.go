@@ -21,7 +21,7 @@ func (c *Catalog) keepForBackups(t *Table, runs *leavingRuns, by Successor) {
 				c.keep(t, k, record)
 				k.First, record = first, runstore.AppendSuccessor(record[:0], by)
 			}
-			record = appendKept(record, f)
+			record = c.appendKept(record, f)
 		}
 	}
 	c.keep(t, k, record)
@@ -59,7 +59,7 @@ func (c *Catalog) discardInOrder(t *Table, runs *leavingRuns, by Successor) {
 			if stretch.kept.First == noBackup {
 				stretch.fileGroup = stretch.with(f.Origin, f.Name, f.Bytes)
 			} else {
-				stretch.names, stretch.files = appendKept(stretch.names, f), stretch.files+1
+				stretch.names, stretch.files = c.appendKept(stretch.names, f), stretch.files+1
 			}
 		}
 	}
@@ -77,9 +77,13 @@ func firstBackupOf(holds []*wire.BackupHold, f *File) uint64 {
 	return holds[sort.Search(len(holds), func(i int) bool { return table.InBackup(holds[:i+1], f.Origin) })].Number
 }
 
-// appendKept packs a file as a run of its own, with only its origin, name and size.
-func appendKept(record []byte, f *File) []byte {
+// appendKept packs a file as a run of its own, with only its origin, name and size. From level 5 it has its checksum
+// too, so that the collector can compare it: see keptcopies.go in package collect.
+func (c *Catalog) appendKept(record []byte, f *File) []byte {
 	slim := File{Name: f.Name, Bytes: f.Bytes, Optional: runstore.Optional{Maker: runstore.Maker{Origin: f.Origin}}}
+	if c.Level() >= wire.Level5 && f.Has(runstore.HasChecksum) {
+		slim.Flags, slim.Checksum = runstore.HasChecksum, f.Checksum
+	}
 	return runstore.AppendPartial(record, Place{}, []File{slim})
 }
 

@@ -17,6 +17,8 @@ type GarbageFacts struct {
 	// The last removal that is condemned in a settled link.
 	Deletable uint64
 	Claim     *wire.OldClaim
+	// The shard's backups, oldest first.
+	Holds []*wire.BackupHold
 }
 
 // Dueness says which of a table's removals have waited out the delete delay, every pin and every edition.

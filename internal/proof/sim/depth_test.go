@@ -70,12 +70,16 @@ func newQuickWorld(seed uint64, policy *tampv1.Policy, lasting time.Duration) *w
 }
 
 // The two slots merge about 20 runs a second, and the writers would add about 100. Half the seeds have blocks of tokens.
+// In the last, a job outlasts the test, so only the doors can say that there are workers.
 func TestACellStaysBoundedWhileItsWritersOutrunTheWorkers(t *testing.T) {
 	t.Parallel()
 	const target, lasting = 10, 14 * time.Second
 	for seed := range uint64(4) {
 		w := newQuickWorld(seed, &tampv1.Policy{FanIn: 4, QuietMs: 1500, TargetRuns: target}, lasting)
 		w.plan.blocks, w.plan.slots, w.plan.fleet.rowTime = seed%2 == 0, 1, 100*ms
+		if seed == 3 {
+			w.plan.fleet.rowTime = 3 * time.Second
+		}
 		var live *int
 		w.after(2*time.Second, func() {
 			for i := range 4 {
@@ -91,6 +95,61 @@ func TestACellStaysBoundedWhileItsWritersOutrunTheWorkers(t *testing.T) {
 			t.Errorf("seed %d: the cell had %d runs, its writers were refused %d times, and another cell's %d times",
 				seed, deepest, w.reached["writer slowed by a deep cell"], *live)
 		}
+	}
+}
+
+// addCells ingests one-row runs into a table at once, so many in each window.
+func (c *client) addCells(table string, cells, runsInEach int) {
+	c.call(&tampv1.Call{Request: &tampv1.Call_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: table}}}, func(a *tampv1.Answer) {
+		h := c.hold(a.GetLease(), func() {})
+		u, request := h.newUpload(), &tampv1.CommitRequest{}
+		for i := range cells * runsInEach {
+			run := u.run(c.oneRow())
+			run.Partition, run.Window = "backfill", int64(i/runsInEach)
+			request.Runs = append(request.Runs, run)
+		}
+		u.put(func() { h.commit(request, func(tampv1.VerdictKind) {}) })
+	})
+}
+
+func TestADeepCellIsMergedBeforeShallowOnes(t *testing.T) {
+	t.Parallel()
+	const runs = 128
+	w := newQuickWorld(1, &tampv1.Policy{FanIn: 4, QuietMs: 1500, TargetRuns: 10}, 10*time.Second)
+	p := w.plan
+	p.tables, p.slots, p.fleet.rowTime = append(p.tables, &tampv1.TableSpec{Name: "u", Format: "rows", Policy: p.tables[0].Policy}), 1, 20*ms
+	w.after(2*time.Second, func() {
+		w.startClient("backfill", func(c *client) {
+			c.addCells("t", 1, runs)
+			c.addCells("u", runs/4, 4)
+		})
+	})
+	shallowLeft := 0
+	w.watchPartition("backfill", func(deep []*tampv1.Run) {
+		if len(deep) > runs/2 {
+			shallowLeft = len(w.peekRuns(p.tables[1]))
+		}
+	})
+	if w.play(); w.err != nil || shallowLeft < runs*7/8 {
+		t.Errorf("when half of the deep cell had gone, the shallow ones had %d runs: %.600v", shallowLeft, w.err)
+	}
+}
+
+func TestALiveWriterGoesOnAboveTheBacklogLimit(t *testing.T) {
+	t.Parallel()
+	const lasting = 10 * time.Second
+	w := newQuickWorld(1, &tampv1.Policy{FanIn: 4, QuietMs: 1500, MaxBacklogRuns: 10}, lasting)
+	w.plan.slots, w.plan.fleet.rowTime = 1, 100*ms
+	w.after(2*time.Second, func() { w.startClient("backfill", func(c *client) { c.addCells("t", 60, 4) }) })
+	written := 0
+	w.after(3*time.Second, func() {
+		w.keepWriting("live", "live", 200*ms, lasting, func() []*check.Row {
+			written++
+			return w.oneRow()
+		})
+	})
+	if w.play(); w.err != nil || written < 5 {
+		t.Errorf("the live writer began %d ingests: %.600v", written, w.err)
 	}
 }
 

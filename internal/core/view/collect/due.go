@@ -28,6 +28,7 @@ type Garbage struct {
 	// The kept files, from a token on.
 	tagged     *descent
 	taggedFrom uint64
+	kept       *keptFiles
 }
 
 // OpenGarbage returns a view of each table's garbage.
@@ -67,7 +68,7 @@ type Removal struct {
 // Tagged returns the files that backups keep, and that may have rows which have left the table. Paths may go only if these have their sizes.
 func (r *Removal) Tagged() []*tampv1.File { return r.tagged }
 
-// Heirs returns the live files that may have the rows of outputs that have left the table. Paths may go only if these exist too.
+// Heirs returns the live files that may have the rows of outputs that have left the table, or a backup's copy of those rows. Paths may go only if these exist too.
 func (r *Removal) Heirs() []*tampv1.File { return r.heirs }
 
 // Overwritten reports whether a writer replaced the files' rows, so that the outputs are not a copy of them.
@@ -95,7 +96,12 @@ func (g *Garbage) Due(yield func(Removal) bool) { g.DueAfter(0)(yield) }
 func (g *Garbage) DueAfter(last uint64) iter.Seq[Removal] {
 	return func(yield func(Removal) bool) {
 		for number, body := range g.Image.Garbage().PackedAfter(last) {
-			if r := garbage.Parse(body); number > g.Deletable || !g.Dueness.Covers(r) || !yield(g.Removal(number, r)) {
+			r := garbage.Parse(body)
+			if number > g.Deletable || !g.Dueness.Covers(r) {
+				return
+			}
+			removal := g.Removal(number, r)
+			if g.preferKeptCopies(&removal, r.By); !yield(removal) {
 				return
 			}
 		}
