@@ -558,6 +558,12 @@ func TestTheBackupsOfEarlierReleasesAreCloned(t *testing.T) {
 				clone.dropAll(slices.Collect(maps.Keys(backup.Tables))...)
 				mark := "tamp/backups/" + backup.ID + "/restored-" + tampv1.FormatClusterID(clone.genesis().GetClusterId())
 				objects[mark] = []byte(backup.ID + "\n")
+				// One more object stands for the mark, with a name of its own.
+				seconds := slices.Collect(maps.Keys(s.contents(mark + ".")))
+				if len(seconds) != 1 {
+					t.Fatalf("beside %s are %q", mark, seconds)
+				}
+				objects[seconds[0]] = objects[mark]
 			}
 			if now := s.contents("tamp/"); !maps.EqualFunc(now, objects, slices.Equal) {
 				t.Errorf("the parent's root has %v; want what it had, and the marks: %v", slices.Sorted(maps.Keys(now)), slices.Sorted(maps.Keys(objects)))
