@@ -6,7 +6,9 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -53,10 +55,17 @@ func BenchmarkFolder(b *testing.B) {
 	benchmarkMerge(b, tb)
 }
 
+func cpuSeconds() float64 {
+	var used syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &used) // It fails only for other arguments.
+	return time.Duration(used.Utime.Nano() + used.Stime.Nano()).Seconds()
+}
+
 // benchmarkMerge leaves out the first job, which is read back.
 func benchmarkMerge(b *testing.B, tb *table) {
 	result, err := tb.tryMerge(tb.runs)
 	b.ReportAllocs()
+	before := cpuSeconds()
 	for err == nil && b.Loop() {
 		tb.names = 100
 		_, err = tb.tryMerge(tb.runs)
@@ -64,6 +73,7 @@ func benchmarkMerge(b *testing.B, tb *table) {
 	if err != nil {
 		b.Fatal(err)
 	}
+	b.ReportMetric((cpuSeconds()-before)/float64(b.N), "CPU-s/op")
 	if *output != "" {
 		if err := os.WriteFile(*output, tb.store.Object(result.Files[0].Path), 0o644); err != nil {
 			b.Fatal(err)

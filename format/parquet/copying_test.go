@@ -302,3 +302,62 @@ func TestAnUnsortedFileIsNamedThoughItIsSealed(t *testing.T) {
 		}
 	}
 }
+
+// bodiesOf returns the stored pages of one column, without their headers' worth of bytes.
+func bodiesOf(t *testing.T, data []byte, column int) (bodies []string) {
+	f := openOutput(t, data)
+	for group := range f.RowGroups() {
+		for _, page := range f.OffsetIndexes()[group*len(f.Schema().Columns())+column].PageLocations {
+			bodies = append(bodies, string(data[page.Offset+64:page.Offset+int64(page.CompressedPageSize)]))
+		}
+	}
+	return bodies
+}
+
+func TestALateRowCostsOnePageOfPlainNumbers(t *testing.T) {
+	t.Parallel()
+	type gauge struct {
+		K int64   `parquet:"k"`
+		V float64 `parquet:"v"`
+	}
+	random, want := rand.New(rand.NewPCG(1, 2)), make([]gauge, 100_000)
+	for i := range want {
+		want[i] = gauge{int64(2 * i), float64(random.IntN(1 << 20))}
+	}
+	// A merge would compress the pages otherwise than this level does, so only one that is reused can be the same.
+	tb := newTable("k")
+	tb.spec.Policy.Layout = &tampv1.Layout{Compression: tampv1.Compression_COMPRESSION_ZSTD, CompressionLevel: new(uint32(19))}
+	late := []gauge{{50_001, -1}, {120_001, -2}}
+	if err := errors.Join(tb.put(fileWith(t, want)), tb.put(fileWith(t, late))); err != nil {
+		t.Fatal(err)
+	}
+	tb.spec.Policy.Layout = nil
+	before := bodiesOf(t, tb.store.Object(tb.runs[0].Files[0].Path), 1)
+	output := tb.merge(t, 2)[0]
+	after := bodiesOf(t, output, 1)
+	// The first page also decides the encoding.
+	if lost := slices.DeleteFunc(slices.Clone(before), func(body string) bool { return slices.Contains(after, body) }); len(lost) > 3 || len(before) < 20 || len(after) > len(before)+1 {
+		t.Errorf("%d of %d pages were compressed again, and there are now %d", len(lost), len(before), len(after))
+	}
+	want = slices.Insert(slices.Insert(want, 60_001, late[1]), 25_001, late[0])
+	if !slices.Equal(rowsOf[gauge](t, output), want) {
+		t.Error("the rows differ")
+	}
+}
+
+func TestSeriesThatComeRoundAtEachTimeTakeLittleRoom(t *testing.T) {
+	t.Parallel()
+	type sample struct {
+		K      int64  `parquet:"k"`
+		Series string `parquet:"series,dict"`
+	}
+	rows := make([]sample, 200_000)
+	for i := range rows {
+		rows[i] = sample{int64(i / 5001), fmt.Sprintf("%05d", i%5001)}
+	}
+	tb := newTable("k", "series")
+	tb.mustIngest(t, fileWith(t, rows, pq.Compression(&pq.Zstd)))
+	if output := tb.merge(t, 1)[0]; len(output) > len(rows)/2 || !slices.Equal(rowsOf[sample](t, output), rows) {
+		t.Errorf("the rows differ, or take %d bytes", len(output))
+	}
+}

@@ -64,10 +64,22 @@ func (h *hasher) add(sums []uint64, v *column.Vector, buffer *[]uint64) {
 			sums[i] += groups[definitions[i]] + mix(value^salt)&-uint64(column.One(definitions[i] == most))
 		}
 	default:
-		sums, own := sums[:len(values)], groups[most]
-		for i, value := range values {
-			sums[i] += own + mix(value^salt)
-		}
+		addValues(sums, values, salt, groups[most])
+	}
+}
+
+// addValues is a function of its own, and takes four at a time, so that its loop keeps everything in registers.
+//
+//go:noinline
+func addValues(sums, values []uint64, salt, own uint64) {
+	for ; len(values) >= 4 && len(sums) >= 4; sums, values = sums[4:], values[4:] {
+		sums[0] += own + mix(values[0]^salt)
+		sums[1] += own + mix(values[1]^salt)
+		sums[2] += own + mix(values[2]^salt)
+		sums[3] += own + mix(values[3]^salt)
+	}
+	for i, value := range values {
+		sums[i] += own + mix(value^salt)
 	}
 }
 

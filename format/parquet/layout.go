@@ -58,10 +58,12 @@ var codecs = map[tampv1.Compression]footer.CompressionCodec{
 	tampv1.Compression_COMPRESSION_NONE: footer.Uncompressed, tampv1.Compression_COMPRESSION_SNAPPY: footer.Snappy, tampv1.Compression_COMPRESSION_ZSTD: footer.Zstd,
 }
 
-// compressAs tells a pass's columns the table's settings.
+// compressAs tells a pass's columns how to make their pages.
 func (p *pass) compressAs(settings *tampv1.Layout) {
 	codec, isSet := codecs[settings.GetCompression()]
 	for _, c := range p.columns {
+		// Late rows scatter among a few others only if a time or a counter leads the key.
+		c.plan.MeetsLateRows = !p.keys[0].leaf.stored.HasTexts()
 		if c.plan.Level = int(p.out.layout.level); isSet {
 			c.plan.Codec = &codec
 		}

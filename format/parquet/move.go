@@ -2,6 +2,7 @@ package parquet
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/quarrystone/tamp/format/internal/merging"
 	"github.com/quarrystone/tamp/format/parquet/internal/column"
@@ -43,13 +44,18 @@ func (p *pass) moveColumn(c *passColumn, groups []*rowGroup) error {
 
 func (p *pass) readBatch(c *passColumn, b *batch) error {
 	p.unsorted.Reset()
+	p.expected = p.expected[:0]
 	for _, t := range b.takes {
 		cursor := &c.cursors[t.run]
 		cursor.reader.MaxItems = p.maxItems
 		cursor.reader.Recycle()
+		cursor.reader.NotesPages, cursor.reader.Pages = p.mayReusePages(c, b, t), cursor.reader.Pages[:0]
 		before := p.unsorted.Len()
 		if err := cursor.read(t.in, &p.unsorted, t.rows); err != nil {
 			return err
+		}
+		if cursor.adapter.unchanged {
+			p.expected = append(p.expected, cursor.reader.Pages...)
 		}
 		if p.mends {
 			if err := dropSurplus(&p.unsorted, before, c.leaf); err != nil {
@@ -58,6 +64,15 @@ func (p *pass) readBatch(c *passColumn, b *batch) error {
 		}
 	}
 	return nil
+}
+
+// mayReusePages reports whether one input has nearly all of a batch, and pages that are fit for the output.
+func (p *pass) mayReusePages(c *passColumn, b *batch, t take) bool {
+	const mostOthers = 64
+	if p.out == nil || !t.in.isSealed || c.leaf.maxRepetition > 0 || b.kept == 0 || (b.end-b.start-t.rows)*mostOthers > t.rows {
+		return false
+	}
+	return p.out.layout.level == 0 || t.in.notes != nil && t.in.notes[0].level == p.out.layout.level
 }
 
 // moveBatch puts p.unsorted in order, and hashes and writes it. Hashing comes after the move, so that the inputs'
@@ -91,7 +106,18 @@ func (p *pass) moveBatch(c *passColumn, b *batch) error {
 	if b.kept < len(order) {
 		v = new(v.FirstRows(b.kept))
 	}
-	return c.writer.Write(v)
+	written := 0
+	for _, page := range p.expected {
+		at := slices.Index(order[written:b.kept], uint16(page.Item))
+		if at < 0 {
+			continue
+		}
+		if err := cmp.Or(c.writer.Write(new(v.Slice(written, written+at))), c.writer.Expect(page)); err != nil {
+			return err
+		}
+		written += at
+	}
+	return c.writer.Write(new(v.Slice(written, v.Len())))
 }
 
 // orderOfItems turns an order of rows into one of the items of p.unsorted.

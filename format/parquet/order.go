@@ -41,7 +41,7 @@ type keyColumn struct {
 	values column.Vector
 	// One of these has the values in a form that compares as their keys do.
 	ranks []uint64
-	texts [][]byte
+	texts []*column.Text
 }
 
 func newKeyBuffer(run []*input, keys []*node, version *node, rule merging.Rule) *keyBuffer {
@@ -51,6 +51,7 @@ func newKeyBuffer(run []*input, keys []*node, version *node, rule merging.Rule) 
 	}
 	for i, leaf := range keys {
 		b.columns[i].cursor = cursor{leaf: leaf, reader: new(column.Reader)}
+		b.columns[i].cursor.reader.OrderTexts()
 	}
 	return b
 }
@@ -64,7 +65,7 @@ func (c *keyColumn) compare(row int, other *keyColumn, otherRow int) int {
 		return column.One(null) - column.One(otherNull)
 	}
 	if c.texts != nil {
-		return bytes.Compare(c.texts[row], other.texts[otherRow])
+		return bytes.Compare(c.texts[row].Data, other.texts[otherRow].Data)
 	}
 	return cmp.Compare(c.ranks[row], other.ranks[otherRow])
 }
@@ -145,15 +146,16 @@ func (c *keyColumn) refill(in *input, next, end, rows int) error {
 		leaf.stored.Ranks(column.Resize(&c.ranks, c.values.Len()), c.values.Numbers)
 		return nil
 	}
+	if !annotated[*footer.DecimalType](leaf) {
+		c.texts = c.values.Texts
+		return nil
+	}
 	texts := column.Resize(&c.texts, c.values.Len())
 	for i, text := range c.values.Texts {
-		texts[i] = text.Data
-	}
-	for i := 0; i < len(texts) && annotated[*footer.DecimalType](leaf); i++ {
-		if !c.isNull(i) && (len(texts[i]) == 0 || len(texts[i]) > decimalBytes) {
+		if !c.isNull(i) && (len(text.Data) == 0 || len(text.Data) > decimalBytes) {
 			return in.blame(errors.New("a decimal in a sort column is empty or has over 32 bytes"))
 		}
-		texts[i] = appendDecimal(nil, texts[i])
+		texts[i] = &column.Text{Data: appendDecimal(nil, text.Data)}
 	}
 	return nil
 }
@@ -167,11 +169,7 @@ func (b *keyBuffer) rowNumber(row int) int64 {
 func (b *keyBuffer) checkLengths(from int) error {
 	most := 0
 	for i := range b.columns {
-		longest := 4
-		for _, text := range b.columns[i].texts {
-			longest = max(longest, len(text))
-		}
-		most += 2*longest + 3
+		most += 2*max(b.columns[i].cursor.reader.LongestText(), decimalBytes) + 3
 	}
 	var key []byte
 	for row := from; row < b.end && most > format.MaxKeyBytes; row++ {
@@ -223,12 +221,17 @@ func (c *keyColumn) risesWhereTied(from int, tied []bool) bool {
 			}
 		}
 	case c.texts != nil:
-		texts := c.values.Texts[from:]
-		for i := range tied {
-			if tied[i] && texts[i+1] != texts[i] {
-				order := bytes.Compare(c.texts[from+i+1], c.texts[from+i])
+		before := c.texts[from]
+		for i, text := range c.texts[from+1:][:len(tied)] {
+			switch {
+			case !tied[i] || text == before:
+			case text.Follows(before):
+				tied[i] = false
+			default:
+				order := bytes.Compare(text.Data, before.Data)
 				falls, tied[i] = falls|column.One(order < 0), order == 0
 			}
+			before = text
 		}
 	default:
 		before := c.ranks[from]

@@ -93,6 +93,8 @@ type pass struct {
 	rows             []bufferedRow
 	overwritten      []uint16
 	ends             []uint64
+	// expected has the inputs' pages that begin in unsorted, and that the output may have unchanged.
+	expected []column.StoredPage
 }
 
 type passColumn struct {
@@ -410,6 +412,7 @@ func (p *pass) takeBatch(group *rowGroup, first, last []byte) error {
 	for _, c := range p.keys {
 		key := slices.IndexFunc(p.buffers[0].columns, func(k keyColumn) bool { return k.cursor.leaf == c.leaf })
 		p.unsorted.Reset()
+		p.expected = p.expected[:0]
 		for _, t := range next.takes {
 			b := p.buffers[t.run]
 			p.unsorted.Append(b.columns[key].values.Slice(b.next, b.next+b.count))

@@ -170,9 +170,9 @@ func (s *sorter) sharedPrefix(key int, spans []span) int {
 	for i, rows := range spans {
 		texts := s.buffers[rows.buffer].columns[key].texts
 		if i == 0 {
-			prefix = texts[rows.from]
+			prefix = texts[rows.from].Data
 		}
-		for !bytes.HasPrefix(texts[rows.from], prefix) || !bytes.HasPrefix(texts[rows.to-1], prefix) {
+		for !bytes.HasPrefix(texts[rows.from].Data, prefix) || !bytes.HasPrefix(texts[rows.to-1].Data, prefix) {
 			prefix = prefix[:len(prefix)-1]
 		}
 	}
@@ -192,7 +192,7 @@ func (c *keyColumn) rankTexts(buffer *[]uint64, rows span, shared int) []uint64 
 			continue
 		}
 		var word [8]byte
-		if rest := text[shared:]; len(rest) > rankedBytes {
+		if rest := text.Data[shared:]; len(rest) > rankedBytes {
 			ranks[i] = binary.BigEndian.Uint64(rest)&^0xff | (rankedBytes + 1)
 		} else {
 			word[rankedBytes] = byte(copy(word[:], rest))

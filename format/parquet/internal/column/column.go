@@ -70,6 +70,14 @@ type Text struct {
 	// chunk is the number of the last chunk in which a Writer met the text, and code its place in that chunk's dictionary.
 	chunk uint32
 	code  int32
+	// place is 0, or has in its high half the number of a stretch of rising entries in a dictionary, and in its low half the entry's.
+	place uint64
+}
+
+// Follows reports whether a text is known to be above another of the same reader's, without comparing their bytes.
+// A dictionary has its entries in the order in which they first came, so in a sorted file most of them rise.
+func (t *Text) Follows(other *Text) bool {
+	return t.place > other.place && (t.place^other.place)>>32 == 0
 }
 
 // NoText fills the slot of a null.

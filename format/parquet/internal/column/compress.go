@@ -36,11 +36,19 @@ func newZstdEncoders(level zstd.EncoderLevel) *sync.Pool {
 	}}
 }
 
-// encodersOfLevel takes a level as the zstd program counts them. The library has four.
+// encodersOfLevel takes a level as the zstd program counts them. The library has fewer, and its last is left out, since
+// that takes 100 MB and up to forty times as long as the one before.
 func encodersOfLevel(level int) *sync.Pool {
-	return [...]*sync.Pool{
-		zstd.SpeedFastest: zstdEncoders, zstd.SpeedDefault: usualEncoders, zstd.SpeedBetterCompression: thoroughEncoders, zstd.SpeedBestCompression: bestEncoders,
-	}[zstd.EncoderLevelFromZstd(level)]
+	switch zstd.EncoderLevelFromZstd(level) {
+	case zstd.SpeedFastest:
+		return zstdEncoders
+	case zstd.SpeedDefault:
+		return usualEncoders
+	case zstd.SpeedBetterCompression:
+		return thoroughEncoders
+	default:
+		return bestEncoders
+	}
 }
 
 func (p *Plan) dictionaryEncoders() *sync.Pool { return encodersOfLevel(max(p.Level, 1)) }

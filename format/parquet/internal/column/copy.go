@@ -118,10 +118,11 @@ func (x *Indexer) add(v Vector) {
 	}
 }
 
-// addTexts checks each entry of a dictionary once, and compares it once for each page that has it.
+// addTexts checks each entry of a dictionary once. It compares one once for each page, and only at the ends of a rising stretch.
 func (x *Indexer) addTexts(texts []*Text) {
 	page := uint32(x.page + 1)
 	var found textBounds
+	var last *Text
 	for _, text := range texts {
 		if text == NoText || text.chunk == page {
 			continue
@@ -129,8 +130,16 @@ func (x *Indexer) addTexts(texts []*Text) {
 		if text.chunk == 0 {
 			x.plan.IsUTF8 = x.plan.IsUTF8 && utf8.Valid(text.Data)
 		}
-		text.chunk = page
-		found.add(&x.statistics, text.Data)
+		if text.chunk = page; last == nil || !text.Follows(last) {
+			if last != nil && last.place != 0 {
+				found.add(&x.statistics, last.Data)
+			}
+			found.add(&x.statistics, text.Data)
+		}
+		last = text
+	}
+	if last != nil {
+		found.add(&x.statistics, last.Data)
 	}
 	found.addTo(&x.statistics)
 }

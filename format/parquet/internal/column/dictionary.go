@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/bits"
+
+	"github.com/parquet-go/bitpack/unsafecast"
 )
 
 // dictionary numbers the distinct values of one output chunk, in the order in which they come.
@@ -15,6 +17,9 @@ type dictionary struct {
 	// data has the texts in the plain encoding, and spans where each one's own bytes are.
 	data  []byte
 	spans [][2]uint32
+	// Of the first examined texts, ascents has the first and each that is below the one before it.
+	examined int
+	ascents  []int32
 }
 
 const (
@@ -26,6 +31,7 @@ const (
 // reset empties the dictionary, and makes room for about that many keys.
 func (d *dictionary) reset(keys int) {
 	d.keys, d.data, d.spans = d.keys[:0], d.data[:0], d.spans[:0]
+	d.examined, d.ascents = 0, d.ascents[:0]
 	clear(Resize(&d.slots, 1<<bits.Len(uint(max(keys*slotsPerKey, leastSlots)-1))))
 }
 
@@ -61,14 +67,21 @@ func (d *dictionary) encodeNumbers(codes []int32, numbers []uint64) {
 	for len(numbers) > 0 {
 		block := numbers[:min(len(numbers), len(missed))]
 		codes, numbers = codes[:len(numbers)], numbers[len(block):]
-		if len(d.keys) == 0 {
-			d.encodeNumber(block[0])
-		}
-		for _, i := range missed[:d.guess(codes, block, &missed)] {
-			codes[i] = d.encodeNumber(block[i])
+		if first := d.encodeNumber(block[0]); isConstant(block) {
+			Fill(codes[:len(block)], first)
+		} else {
+			for _, i := range missed[:d.guess(codes, block, &missed)] {
+				codes[i] = d.encodeNumber(block[i])
+			}
 		}
 		codes = codes[len(block):]
 	}
+}
+
+// isConstant reports whether all of some numbers, of which there is at least one, are the same. It is quick either way.
+func isConstant[T uint64 | int32](numbers []T) bool {
+	last := len(numbers) - 1
+	return numbers[0] == numbers[last] && bytes.Equal(unsafecast.Slice[byte](numbers[1:]), unsafecast.Slice[byte](numbers[:last]))
 }
 
 // guess sets each code to what the number's first slot holds, and returns how many of those are wrong.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/parquet-go/bitpack/unsafecast"
 	"github.com/parquet-go/parquet-go/encoding/bytestreamsplit"
@@ -22,6 +23,8 @@ const (
 	dictionaryHandicap = 1.05
 	// A dictionary that takes under this for a value has long runs, for which nothing is faster.
 	fewBytes = 0.25
+	// Runs of equal numbers are long if they have this many on average.
+	longRun = 256
 )
 
 func (l *Leaf) hasIntegers() bool { return l.Type == footer.Int32 || l.Type == footer.Int64 }
@@ -101,6 +104,10 @@ func (w *Writer) tryEncodings() error {
 	}
 	plan.encoding, plan.decided = plan.fallback, true
 	if !inputs.uses(footer.RLEDictionary) || inputs.dictionaries == 0 {
+		// Long runs, as of a time that leads the key, are far quicker to write and to read as codes, and no larger.
+		if plan.encoding == footer.Plain && countRuns(w.numbers)*longRun <= len(w.numbers) {
+			plan.encoding = footer.RLEDictionary
+		}
 		return nil
 	}
 	w.dictionary.reset(trialValues)
@@ -117,13 +124,44 @@ func (w *Writer) tryEncodings() error {
 	return err
 }
 
+// trySmallPages follows tryEncodings. It chooses small pages if they are wanted, and compress nearly as well as the first, larger one.
+func (w *Writer) trySmallPages() error {
+	const mostGrowth = 1.02
+	if !w.plan.MeetsLateRows || w.encoding != footer.Plain || w.leaf.Width == 0 || len(w.numbers) < 2*trialValues {
+		return nil
+	}
+	var small float64
+	for numbers := range slices.Chunk(w.numbers, trialValues) {
+		size, err := w.storedBytes(numbers, footer.Plain)
+		if small += size; err != nil {
+			return err
+		}
+	}
+	large, err := w.storedBytes(w.numbers, footer.Plain)
+	w.plan.smallPages = small < mostGrowth*large
+	return err
+}
+
+func countRuns(numbers []uint64) int {
+	runs := 1
+	for i, number := range numbers[1:] {
+		runs += One(number != numbers[i])
+	}
+	return runs
+}
+
 func (w *Writer) bytesPerValue(encoding footer.Encoding) (float64, error) {
+	size, err := w.storedBytes(w.numbers[:trialValues], encoding)
+	return size / trialValues, err
+}
+
+func (w *Writer) storedBytes(numbers []uint64, encoding footer.Encoding) (float64, error) {
 	w.page, w.records = w.page[:0], records{}
-	if err := w.encodeNumbers(w.numbers[:trialValues], encoding); err != nil {
+	if err := w.encodeNumbers(numbers, encoding); err != nil {
 		return 0, err
 	}
 	stored, err := w.compressPage(&habit{}, math.Inf(1))
-	return float64(len(stored)) / trialValues, err
+	return size(stored), err
 }
 
 // encodePage sets w.page to the current page's levels and values.
@@ -184,13 +222,7 @@ func narrow[T byte | int32](to *[]T, numbers []uint64) []T {
 func (w *Writer) encodeValues(encoding footer.Encoding, offsets []uint32) (err error) {
 	switch encoding {
 	case footer.RLEDictionary:
-		width := bits.Len(uint(max(len(w.dictionary.keys), 1) - 1))
-		w.page = append(w.page, byte(width))
-		if page, fit := appendRuns(w.page, w.codes, width); fit {
-			w.page = page
-			return nil
-		}
-		w.encoded, err = (&rle.Encoding{BitWidth: width}).EncodeInt32(w.encoded, w.codes)
+		return w.appendCodes()
 	case footer.ByteStreamSplit:
 		w.encoded, err = new(bytestreamsplit.Encoding).EncodeFixedLenByteArray(w.encoded, w.data, w.leaf.Width)
 	case footer.DeltaByteArray:
@@ -208,6 +240,34 @@ func (w *Writer) encodeValues(encoding footer.Encoding, offsets []uint32) (err e
 		return nil
 	}
 	w.page = append(w.page, w.encoded...)
+	return err
+}
+
+func (w *Writer) appendCodes() (err error) {
+	width, start := bits.Len(uint(max(len(w.dictionary.keys), 1)-1)), len(w.page)
+	if page, fit := appendRuns(append(w.page, byte(width)), w.codes, width); fit {
+		w.page = page
+		return nil
+	}
+	pack := func(wholeBytes bool) {
+		width := width + One(wholeBytes)*(-width&7)
+		w.encoded, err = (&rle.Encoding{BitWidth: width}).EncodeInt32(w.encoded, w.codes)
+		w.page = append(append(w.page[:start], byte(width)), w.encoded...)
+	}
+	// Codes often repeat in a cycle, as series do at each time. Compression sees that only if every round starts at a byte.
+	plan, codec := w.plan, w.chunk.Metadata.Codec
+	if width > 4 && width%8 != 0 && len(w.codes) >= 2*trialValues && codec != footer.Uncompressed {
+		if plan.pagesToTrial--; plan.pagesToTrial < 0 {
+			var sizes [2]int
+			for i := range sizes {
+				pack(i == 1)
+				stored, _ := compress(codec, &w.packed, w.page) // A failure will come again.
+				sizes[i] = len(stored)
+			}
+			plan.wholeBytes, plan.pagesToTrial = float64(sizes[1]) < (1-leastSaving)*float64(sizes[0]), 4*maxPagesPerTrial
+		}
+	}
+	pack(plan.wholeBytes)
 	return err
 }
 

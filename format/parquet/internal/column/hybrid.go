@@ -188,6 +188,9 @@ func (c *codeReader) unpack() {
 func appendRuns(to []byte, codes []int32, width int) (_ []byte, fit bool) {
 	const usualRun, shortRuns = 24, 16
 	for start, end, runs := 0, 1, 1; start < len(codes); start, end, runs = end, end+1, runs+1 {
+		for end+longRun <= len(codes) && isConstant(codes[end-1:end+longRun]) {
+			end += longRun
+		}
 		for end < len(codes) && codes[end] == codes[start] {
 			end++
 		}

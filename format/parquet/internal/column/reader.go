@@ -16,6 +16,9 @@ import (
 type Reader struct {
 	// MaxItems, unless it is 0, is the most that Read lets a vector have. A few bytes can encode a list of any length.
 	MaxItems int
+	// While NotesPages is set, Read adds to Pages those that it begins. The leaf must not be in a list.
+	NotesPages bool
+	Pages      []StoredPage
 
 	leaf  *Leaf
 	pages pageSource
@@ -43,6 +46,12 @@ func (r *Reader) Open(leaf *Leaf, file io.ReaderAt, chunk *footer.ColumnMetaData
 	r.values.open(leaf)
 	return nil
 }
+
+// OrderTexts has the reader give the entries of each dictionary what [Text.Follows] needs.
+func (r *Reader) OrderTexts() { r.values.ordersTexts = true }
+
+// LongestText returns a length that no text so far has exceeded.
+func (r *Reader) LongestText() int { return r.values.longest }
 
 // Recycle lets the reader reuse the memory of the texts that it has given.
 func (r *Reader) Recycle() { r.values.recycle() }
@@ -102,6 +111,9 @@ func (r *Reader) Read(v *Vector, rows int) error {
 		}
 		if !more {
 			return nil
+		}
+		if r.NotesPages && r.read == 0 {
+			r.notePage(v.Len())
 		}
 		n := min(rows-begun, r.items-r.read)
 		starts := n

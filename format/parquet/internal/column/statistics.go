@@ -153,6 +153,9 @@ func (b *textBounds) addTo(s *statistics) {
 }
 
 func (s *statistics) boundsOfNumbers(numbers []uint64) [2]uint64 {
+	if isConstant(numbers) {
+		numbers = numbers[:1]
+	}
 	switch s.leaf.Order {
 	case Floating:
 		return s.boundFloats(numbers)

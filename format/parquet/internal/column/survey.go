@@ -21,7 +21,7 @@ type Usage struct {
 const firstCodecBit = 16
 
 // textBytes is the size of a Text and of a pointer to it.
-const textBytes = 48
+const textBytes = 56
 
 // Cost is about what reading a chunk takes.
 type Cost struct {

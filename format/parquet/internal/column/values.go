@@ -1,6 +1,7 @@
 package column
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -32,6 +33,11 @@ type valueReader struct {
 	// given holds the texts that were made for plain values.
 	given         []Text
 	integerBuffer []int64
+
+	longest     int
+	ordersTexts bool
+	// ascents counts the stretches of rising entries in all the dictionaries so far.
+	ascents uint64
 }
 
 type layout byte
@@ -108,7 +114,14 @@ func (r *valueReader) readDictionary(pages *pageSource) error {
 	if !r.leaf.HasTexts() {
 		return r.readNumbers(Resize(&r.numbers, n))
 	}
-	return r.readPlainTexts(Resize(&r.texts, n), Resize(&b.entries, n))
+	err = r.readPlainTexts(Resize(&r.texts, n), Resize(&b.entries, n))
+	for i := 0; i < n && err == nil && r.ordersTexts && r.leaf.Order == Unsigned; i++ {
+		if i == 0 || bytes.Compare(b.entries[i-1].Data, b.entries[i].Data) >= 0 {
+			r.ascents++
+		}
+		b.entries[i].place = r.ascents<<32 | uint64(i)
+	}
+	return err
 }
 
 // start prepares to read the n values that data encodes.
@@ -248,7 +261,7 @@ func (r *valueReader) readTexts(out []*Text) error {
 
 // readPlainTexts makes the next values in texts, and points out at them.
 func (r *valueReader) readPlainTexts(out []*Text, texts []Text) error {
-	rest, width := r.plain, r.leaf.Width
+	rest, width, longest := r.plain, r.leaf.Width, r.longest
 	for i := range texts {
 		length := width
 		if r.layout == withOffsets {
@@ -263,9 +276,9 @@ func (r *valueReader) readPlainTexts(out []*Text, texts []Text) error {
 			return errShort
 		}
 		text := &texts[i]
-		text.Data, text.Hash, text.chunk = rest[:length], xxhash.Sum64(rest[:length]), 0
-		out[i], rest = text, rest[length:]
+		text.Data, text.Hash, text.chunk, text.place = rest[:length], xxhash.Sum64(rest[:length]), 0, 0
+		out[i], rest, longest = text, rest[length:], max(longest, length)
 	}
-	r.plain = rest
+	r.plain, r.longest = rest, longest
 	return nil
 }

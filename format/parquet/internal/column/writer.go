@@ -45,12 +45,20 @@ type Plan struct {
 	// IsUTF8 says that the column's texts should be. The Writer clears it at one that is not.
 	IsUTF8 bool
 
+	// MeetsLateRows is set if later merges will probably add a few rows here and there, each of which spoils a page.
+	MeetsLateRows bool
+
 	// encoding begins each chunk, and fallback follows a dictionary that is full. They are set once decided is.
 	encoding, fallback footer.Encoding
 	decided            bool
+	// smallPages is set if pages of plain numbers end at trialValues.
+	smallPages bool
 	// chunks numbers the chunks, from 1.
 	chunks uint32
 	habit  habit
+	// wholeBytes is set while codes are packed in whole bytes. It is decided again after pagesToTrial more pages.
+	wholeBytes   bool
+	pagesToTrial int
 }
 
 // Sink is where pages wait until their file is put together.
@@ -99,6 +107,8 @@ type Writer struct {
 	seen                  []byte
 	integers32            []int32
 	page, encoded, packed []byte
+	// expected is nil unless the current page began where one of an input's did.
+	expected *StoredPage
 	// records describes the end of page.
 	records records
 }
@@ -125,6 +135,7 @@ func (w *Writer) useEncoding() {
 }
 
 func (w *Writer) resetPage() {
+	w.expected = nil
 	w.items, w.definitions, w.repetitions = 0, w.definitions[:0], w.repetitions[:0]
 	w.numbers, w.codes, w.data, w.offsets = w.numbers[:0], w.codes[:0], w.data[:0], append(w.offsets[:0], 0)
 }
@@ -135,7 +146,7 @@ func (w *Writer) Write(v *Vector) error {
 		to := w.pageEnd(v, from)
 		w.add(v.Slice(from, to))
 		from = to
-		if w.items >= w.itemsPerPage() || len(w.data) >= pageBytes || w.dictionaryIsFull() {
+		if w.items >= w.itemsPerPage() || len(w.data) >= w.bytesPerPage() || w.dictionaryIsFull() {
 			if err := w.endPage(); err != nil {
 				return err
 			}
@@ -144,9 +155,13 @@ func (w *Writer) Write(v *Vector) error {
 	return nil
 }
 
-func (w *Writer) itemsPerPage() int {
+// A page that follows an input's has room for that and some late rows, so that it ends where the input's did.
+func (w *Writer) itemsPerPage() int { return w.usualItems() * (1 + 2*One(w.expected != nil)) }
+func (w *Writer) bytesPerPage() int { return pageBytes * (1 + 2*One(w.expected != nil)) }
+
+func (w *Writer) usualItems() int {
 	if w.encoding == footer.Plain && !w.leaf.HasTexts() && w.leaf.Width > 0 && !w.plan.habit.shrinksWell() {
-		return plainPageItems
+		return [2]int{plainPageItems, trialValues}[One(w.plan.smallPages)]
 	}
 	return pageItems
 }
@@ -155,7 +170,7 @@ func (w *Writer) itemsPerPage() int {
 func (w *Writer) pageEnd(v *Vector, from int) int {
 	to := min(v.Len(), from+w.itemsPerPage()-w.items)
 	if w.encoding != footer.RLEDictionary && w.leaf.HasTexts() {
-		room, end := pageBytes-len(w.data), from
+		room, end := w.bytesPerPage()-len(w.data), from
 		for ; end < to && room > 0; end++ {
 			room -= 4 + len(v.Texts[end].Data)
 		}
@@ -235,22 +250,40 @@ func areUTF8(data []byte, offsets []uint32) bool {
 	return utf8.Valid(data[offsets[0]:end]) && !slices.ContainsFunc(offsets, func(at uint32) bool { return at < end && !utf8.RuneStart(data[at]) })
 }
 
-// boundCodedTexts compares each entry of the dictionary that the page has once, however often it has it.
+// boundCodedTexts compares only the first and the last entry that the page has, of each stretch in which the dictionary's rise.
 func (w *Writer) boundCodedTexts() {
 	if w.encoding != footer.RLEDictionary || !w.leaf.HasTexts() {
 		return
 	}
-	seen := Resize(&w.seen, len(w.dictionary.keys))
+	d := &w.dictionary
+	for ; d.examined < len(d.keys); d.examined++ {
+		text := d.text(d.examined)
+		w.plan.IsUTF8 = w.plan.IsUTF8 && utf8.Valid(text)
+		if d.examined == 0 || w.statistics.compare(d.text(d.examined-1), text) > 0 {
+			d.ascents = append(d.ascents, int32(d.examined))
+		}
+	}
+	seen := Resize(&w.seen, len(d.keys))
 	clear(seen)
 	for _, code := range w.codes {
 		seen[code] = 1
 	}
-	for code, inPage := range seen {
-		if inPage != 0 {
-			w.statistics.addText(w.dictionary.text(code))
-			w.plan.IsUTF8 = w.plan.IsUTF8 && utf8.Valid(w.dictionary.text(code))
+	var found textBounds
+	for _, start := range slices.Backward(d.ascents) {
+		first, last := int(start), len(seen)-1
+		for ; last >= first && seen[last] == 0; last-- {
 		}
+		for ; first < last && seen[first] == 0; first++ {
+		}
+		if first <= last {
+			found.add(&w.statistics, d.text(first))
+		}
+		if first < last {
+			found.add(&w.statistics, d.text(last))
+		}
+		seen = seen[:start]
 	}
+	found.addTo(&w.statistics)
 }
 
 func (w *Writer) endPage() error {
@@ -259,6 +292,9 @@ func (w *Writer) endPage() error {
 	}
 	if !w.plan.decided && w.rows == 0 {
 		if err := w.tryEncodings(); err != nil {
+			return err
+		}
+		if err := w.trySmallPages(); err != nil {
 			return err
 		}
 	}
@@ -303,7 +339,9 @@ func (w *Writer) store(header *footer.PageHeader, encoding footer.Encoding, page
 	var stored []byte
 	var err error
 	if header.Type == footer.DataPage {
-		stored, err = w.compressPage(&w.plan.habit, w.plan.Inputs.bytesPerItem()*float64(w.items))
+		if stored, err = w.reuse(); stored == nil && err == nil {
+			stored, err = w.compressPage(&w.plan.habit, w.plan.Inputs.bytesPerItem()*float64(w.items))
+		}
 	} else if metadata.Codec == footer.Zstd {
 		stored = compressZstd(w.plan.dictionaryEncoders(), &w.packed, page)
 	} else {
