@@ -53,7 +53,12 @@ func (c *cursor) start(in *input, group int) {
 	c.in, c.group, c.left, c.isOpen, c.position = in, group, in.groups[group].NumRows, false, column.Position{}
 }
 
-func (c *cursor) readSource(v *column.Vector, rows int) (err error) {
+func (c *cursor) readSource(v *column.Vector, rows int) error {
+	return c.advance(rows, func(rows int) error { return c.reader.Read(v, rows) })
+}
+
+// advance has some rows read, as many at a time as one row group has.
+func (c *cursor) advance(rows int, read func(rows int) error) (err error) {
 	defer survive(&err)
 	for rows > 0 {
 		if c.left == 0 {
@@ -63,7 +68,7 @@ func (c *cursor) readSource(v *column.Vector, rows int) (err error) {
 			return err
 		}
 		n := int(min(int64(rows), c.left))
-		if err := c.reader.Read(v, n); err != nil {
+		if err := read(n); err != nil {
 			return err
 		}
 		rows, c.left = rows-n, c.left-int64(n)

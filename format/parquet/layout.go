@@ -7,6 +7,7 @@ import (
 
 	footer "github.com/parquet-go/parquet-go/format"
 
+	"github.com/quarrystone/tamp/format/parquet/internal/column"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -61,13 +62,37 @@ var codecs = map[tampv1.Compression]footer.CompressionCodec{
 // compressAs tells a pass's columns how to make their pages.
 func (p *pass) compressAs(settings *tampv1.Layout) {
 	codec, isSet := codecs[settings.GetCompression()]
+	largest := slices.MaxFunc(slices.Concat(p.runs...), func(a, b *input) int { return cmp.Compare(a.bytes, b.bytes) })
+	// Files follow each other, but for late rows, if a time leads the key. A writer cannot tell whether a plain integer is one.
+	first := p.keys[0].leaf
+	meetsLateRows := first.kind.Logical == "TIMESTAMP" || first.kind.Logical == "DATE" || largest.declared == nil && !first.stored.HasTexts()
 	for _, c := range p.columns {
-		// Late rows scatter among a few others only if a time or a counter leads the key.
-		c.plan.MeetsLateRows = !p.keys[0].leaf.stored.HasTexts()
+		c.plan.Sample = largest.sampleOf(c.leaf, p.out.task.MemoryLimit())
+		c.plan.MeetsLateRows = meetsLateRows
 		if c.plan.Level = int(p.out.layout.level); isSet {
 			c.plan.Codec = &codec
 		}
 	}
+}
+
+// sampleOf returns a leaf's largest chunk, or nil if that is too small a part of the file to be worth a higher level.
+func (in *input) sampleOf(leaf *node, memory int64) *column.Sample {
+	const leastShare, leastFileBytes = 8, 64 << 10
+	if in.bytes < leastFileBytes {
+		return nil
+	}
+	a, sample := newAdapter(in.schema, leaf), &column.Sample{File: in.data, MostLevel: column.BestLevel - column.One(memory < 8*column.BestLevelBytes)}
+	var total int64
+	for group := 0; a.hasValues && group < len(in.groups); group++ {
+		chunk := in.chunk(group, a.source)
+		if total += chunk.TotalCompressedSize; sample.Chunk == nil || chunk.TotalCompressedSize > sample.Chunk.TotalCompressedSize {
+			sample.Chunk = chunk
+		}
+	}
+	if total*leastShare < in.bytes {
+		return nil
+	}
+	return sample
 }
 
 // keeps reports whether an input's row group is as good as one that the pass would write.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/format/internal/merging"
+	"github.com/quarrystone/tamp/format/parquet/internal/column"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -147,6 +148,9 @@ func (j *job) fitInMemory(p *pass) (release func(), err error) {
 	p.maxItems = j.maxItems()
 	// A small job needs only a few copies of its own values.
 	memory := readers + j.planDictionaries(p) + 2*chunks*chunkMetadataBytes + min(passBytes, max(16*decoded, 0))
+	if j.task.Table.GetPolicy().GetLayout().GetCompressionLevel() >= column.BestLevel {
+		memory += column.BestLevelBytes
+	}
 	return j.reserve(memory + j.planLargeKeys(p, rows, j.task.MemoryLimit()-memory))
 }
 

@@ -28,10 +28,13 @@ func (p *pass) moveColumn(c *passColumn, groups []*rowGroup) error {
 		}
 		p.startChunk(c)
 		for i := range group.batches {
-			if err := p.readBatch(c, &group.batches[i]); err != nil {
-				return err
+			var err error
+			if b := &group.batches[i]; c.isSparse {
+				err = p.moveSparseBatch(c, b)
+			} else if err = p.readBatch(c, b); err == nil {
+				err = p.moveBatch(c, b)
 			}
-			if err := p.moveBatch(c, &group.batches[i]); err != nil {
+			if err != nil {
 				return err
 			}
 		}

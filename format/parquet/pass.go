@@ -95,6 +95,7 @@ type pass struct {
 	ends             []uint64
 	// expected has the inputs' pages that begin in unsorted, and that the output may have unchanged.
 	expected []column.StoredPage
+	sparse   sparseMover
 }
 
 type passColumn struct {
@@ -103,8 +104,9 @@ type passColumn struct {
 	cursors []cursor
 	writer  *column.Writer
 	// indexer is nil unless the pass reads a part that is to be copied.
-	indexer *column.Indexer
-	load    load
+	indexer  *column.Indexer
+	load     load
+	isSparse bool
 	// scales is nil unless the leaf is heavy.
 	scales map[*input]scale
 }
@@ -198,7 +200,9 @@ func (p *pass) runWeighed() error {
 }
 
 func (p *pass) run() error {
-	expected := min(p.chooseBufferRows(), int64(p.groupRows))
+	rows := p.chooseBufferRows()
+	p.findSparseColumns(rows)
+	expected := min(rows, int64(p.groupRows))
 	p.orders, p.sums = make([]uint16, 0, expected), make([]uint64, 0, expected)
 	for {
 		groups, err := p.orderWindow()
@@ -244,7 +248,7 @@ func (p *pass) chooseBufferRows() (total int64) {
 
 // orderWindow finds the order of the next rows, and moves their sort columns. It returns no groups at the end.
 func (p *pass) orderWindow() (groups []*rowGroup, _ error) {
-	p.orders, p.sums = p.orders[:0], p.sums[:0]
+	p.orders, p.sums, p.sparse.positions = p.orders[:0], p.sums[:0], p.sparse.positions[:0]
 	for estimate := 0.0; len(p.orders) < p.windowRows && estimate < windowBytes; {
 		group, err := p.orderGroup()
 		if err != nil || group == nil {

@@ -169,7 +169,11 @@ def generated(*, apart: bool = False) -> list[Writer]:
                 }
                 options |= {"store_decimal_as_integer": rng.choice([True, False])}
                 if apart:
-                    options |= {"write_page_checksum": True, "write_page_index": rng.random() < 0.8, "row_group_size": 60}
+                    options |= {
+                        "write_page_checksum": True,
+                        "write_page_index": rng.random() < 0.8,
+                        "row_group_size": 60,
+                    }
                     options |= {"data_page_version": "1.0"}
                 elif n > 1:
                     flat = [

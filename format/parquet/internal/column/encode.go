@@ -1,6 +1,7 @@
 package column
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 	"math/bits"
@@ -183,7 +184,11 @@ func (w *Writer) appendLevels(levels []byte, most byte) (err error) {
 	if most == 0 {
 		return nil
 	}
-	w.encoded, err = (&rle.Encoding{BitWidth: int(levelWidth(most))}).EncodeLevels(w.encoded, levels)
+	if w.plan.isSparse && bytes.Count(levels, []byte{0}) > len(levels)/32*31 {
+		w.encoded = appendSparseLevels(w.encoded[:0], levels, most)
+	} else {
+		w.encoded, err = (&rle.Encoding{BitWidth: int(levelWidth(most))}).EncodeLevels(w.encoded, levels)
+	}
 	w.page = append(binary.LittleEndian.AppendUint32(w.page, uint32(len(w.encoded))), w.encoded...)
 	return err
 }
@@ -257,7 +262,9 @@ func (w *Writer) appendCodes() (err error) {
 	// Codes often repeat in a cycle, as series do at each time. Compression sees that only if every round starts at a byte.
 	plan, codec := w.plan, w.chunk.Metadata.Codec
 	if width > 4 && width%8 != 0 && len(w.codes) >= 2*trialValues && codec != footer.Uncompressed {
-		if plan.pagesToTrial--; plan.pagesToTrial < 0 {
+		if plan.pagesToTrial--; plan.pagesToTrial < 0 && !recurs(w.codes) {
+			plan.wholeBytes, plan.pagesToTrial = false, 2
+		} else if plan.pagesToTrial < 0 {
 			var sizes [2]int
 			for i := range sizes {
 				pack(i == 1)
@@ -269,6 +276,13 @@ func (w *Writer) appendCodes() (err error) {
 	}
 	pack(plan.wholeBytes)
 	return err
+}
+
+// recurs reports whether a short stretch of codes, from near their start, comes again.
+func recurs(codes []int32) bool {
+	const stretch = 32
+	rest := codes[len(codes)/16:]
+	return bytes.Contains(unsafecast.Slice[byte](rest[stretch:]), unsafecast.Slice[byte](rest[:stretch]))
 }
 
 func (w *Writer) appendPlainTexts(offsets []uint32) {

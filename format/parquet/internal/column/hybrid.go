@@ -40,9 +40,7 @@ func (h *hybrid) nextRun() error {
 		if size > len(h.data) {
 			return errHybrid
 		}
-		var value [4]byte
-		copy(value[:], h.data[:size])
-		h.value, h.repeats, h.data = int32(binary.LittleEndian.Uint32(value[:])), int(header>>1), h.data[size:]
+		h.value, h.repeats, h.data = int32(little(h.data[:size])), int(header>>1), h.data[size:]
 	}
 	return nil
 }
@@ -82,7 +80,11 @@ func decodeLevels(levels *[]byte, data []byte, n int, most byte) error {
 				return errLevel
 			}
 			end := min(at+h.repeats, n)
-			Fill(out[at:end], byte(h.value))
+			if h.value == 0 {
+				clear(out[at:end])
+			} else {
+				Fill(out[at:end], byte(h.value))
+			}
 			at, h.repeats = end, 0
 			continue
 		}

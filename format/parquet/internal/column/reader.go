@@ -35,6 +35,8 @@ type Reader struct {
 // ErrTooManyItems is no fault of the file's.
 var ErrTooManyItems = errors.New("its lists are too long for this worker's memory budget")
 
+var errFewerRows = errors.New("it has fewer rows than its row group")
+
 // Open starts on a chunk.
 func (r *Reader) Open(leaf *Leaf, file io.ReaderAt, chunk *footer.ColumnMetaData) error {
 	if chunk.Type != leaf.Type {
@@ -107,7 +109,7 @@ func (r *Reader) Read(v *Vector, rows int) error {
 			return err
 		}
 		if !more && begun < rows {
-			return errors.New("it has fewer rows than its row group")
+			return errFewerRows
 		}
 		if !more {
 			return nil
@@ -243,16 +245,21 @@ func (r *Reader) readItems(v *Vector, n int) error {
 	levels := (&Vector{Definitions: r.definitions, Repetitions: r.repetitions}).Slice(r.read, r.read+n)
 	v.Append(levels)
 	r.read += n
-	present := n - levels.Nulls(r.leaf)
+	return r.readValues(v, levels.Definitions, n)
+}
+
+// readValues appends the slots of n items that have these levels.
+func (r *Reader) readValues(v *Vector, definitions []byte, n int) error {
+	present := n - (&Vector{Definitions: definitions}).Nulls(r.leaf)
 	if r.leaf.HasTexts() {
 		slots := Extend(&v.Texts, n)
 		err := r.values.readTexts(slots[n-present:])
-		spread(slots, present, levels.Definitions, r.leaf.MaxDefinition, NoText)
+		spread(slots, present, definitions, r.leaf.MaxDefinition, NoText)
 		return err
 	}
 	slots := Extend(&v.Numbers, n)
 	err := r.values.readNumbers(slots[n-present:])
-	spread(slots, present, levels.Definitions, r.leaf.MaxDefinition, 0)
+	spread(slots, present, definitions, r.leaf.MaxDefinition, 0)
 	return err
 }
 

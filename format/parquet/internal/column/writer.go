@@ -42,6 +42,8 @@ type Plan struct {
 	// Codec, unless it is nil, takes the place of the inputs' compression. Level is Zstandard's, or 0 to choose by trials.
 	Codec *footer.CompressionCodec
 	Level int
+	// Sample may be nil. It may raise a Level of 0.
+	Sample *Sample
 	// IsUTF8 says that the column's texts should be. The Writer clears it at one that is not.
 	IsUTF8 bool
 
@@ -53,6 +55,8 @@ type Plan struct {
 	decided            bool
 	// smallPages is set if pages of plain numbers end at trialValues.
 	smallPages bool
+	// isSparse is set once WriteAmongNulls has been used.
+	isSparse bool
 	// chunks numbers the chunks, from 1.
 	chunks uint32
 	habit  habit
@@ -116,6 +120,7 @@ type Writer struct {
 // Start begins a chunk.
 func (w *Writer) Start(plan *Plan, sink Sink) {
 	plan.chunks++
+	plan.chooseLevel()
 	w.plan, w.leaf, w.sink, w.rows, w.hashes = plan, plan.Leaf, sink, 0, w.hashes[:0]
 	w.chunk = &Chunk{Metadata: footer.ColumnMetaData{Type: w.leaf.Type, Codec: plan.codec()}}
 	w.resetPage()
@@ -157,7 +162,11 @@ func (w *Writer) Write(v *Vector) error {
 
 // A page that follows an input's has room for that and some late rows, so that it ends where the input's did.
 func (w *Writer) itemsPerPage() int { return w.usualItems() * (1 + 2*One(w.expected != nil)) }
-func (w *Writer) bytesPerPage() int { return pageBytes * (1 + 2*One(w.expected != nil)) }
+
+// A higher level finds more repeats in a larger page.
+func (w *Writer) bytesPerPage() int {
+	return pageBytes * (1 + One(w.plan.Level > 3) + 2*One(w.expected != nil))
+}
 
 func (w *Writer) usualItems() int {
 	if w.encoding == footer.Plain && !w.leaf.HasTexts() && w.leaf.Width > 0 && !w.plan.habit.shrinksWell() {

@@ -1,0 +1,65 @@
+package column
+
+import (
+	"io"
+
+	footer "github.com/parquet-go/parquet-go/format"
+)
+
+// No file records how hard Zstandard worked on it. So that a merge does not undo that work, a Writer compresses one of the
+// inputs' own pages again, and takes the lowest level that comes within a tenth of the size that the page had.
+const (
+	// BestLevel is the highest that has an encoder of its own, which takes about BestLevelBytes of memory.
+	BestLevel, BestLevelBytes = 10, 40 << 20
+
+	leastSampledBytes, mostSampledBytes = 32 << 10, 2 << 20
+	// A higher level must save at least this part of the frame.
+	leastSavingOfLevel = 0.03
+)
+
+// A Sample is a chunk of an input, to whose compression a plan's is to be raised, up to MostLevel.
+type Sample struct {
+	File      io.ReaderAt
+	Chunk     *footer.ColumnMetaData
+	MostLevel int
+}
+
+// chooseLevel does nothing after the first time. A sample that cannot be read is ignored, since the merge will read it too.
+func (p *Plan) chooseLevel() {
+	sample := p.Sample
+	if p.Sample = nil; sample == nil || p.Level > 0 || sample.Chunk.Codec != footer.Zstd || p.codec() != footer.Zstd {
+		return
+	}
+	var pages, largest pageSource
+	for pages.open(sample.File, sample.Chunk); pages.more() && pages.readHeader() == nil; {
+		if h := &pages.header; h.UncompressedPageSize <= mostSampledBytes && h.CompressedPageSize > largest.header.CompressedPageSize {
+			largest = pages
+		}
+	}
+	if largest.header.UncompressedPageSize < leastSampledBytes {
+		return
+	}
+	buffer, frame := borrow(), borrow()
+	defer giveBack(buffer)
+	defer giveBack(frame)
+	page, err := largest.readBody(buffer)
+	if err != nil {
+		return
+	}
+	stored := float64(largest.header.CompressedPageSize)
+	smallest := size(quickFrame(frame, page, records{len(page) / max(p.Leaf.Width, 1), p.Leaf.Width}, true))
+	if (1-leastSaving)*smallest <= stored {
+		return
+	}
+	if smallest = min(smallest, size(compressZstd(zstdEncoders, frame, page))); (1-leastSaving)*smallest <= stored {
+		return
+	}
+	for _, level := range [...]int{3, 6, BestLevel} {
+		if level > sample.MostLevel || (1-leastSaving)*smallest <= stored {
+			return
+		}
+		if got := size(compressZstd(encodersOfLevel(level), frame, page)); got < (1-leastSavingOfLevel)*smallest {
+			p.Level, smallest = level, got
+		}
+	}
+}
