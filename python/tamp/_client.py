@@ -4,7 +4,7 @@ import json
 import os
 from collections.abc import Iterable, Mapping, Sequence
 from datetime import datetime
-from typing import Self
+from typing import Any, Self
 
 import pyarrow as pa
 
@@ -88,14 +88,14 @@ class Client:
         partition_by: str | None = None,
         window_by: str | None = None,
         window_length: dt.timedelta | None = None,
-        policy: Mapping[str, int] | None = None,
+        policy: Mapping[str, int | Mapping[str, int | str]] | None = None,
     ) -> None:
         """Makes a table. If it exists with these keys, it gets any new columns and wider types, and keeps its policy.
 
         With newest_wins, it keeps one row for each value of the sort columns: the one that is highest in the version
         column if it has one, and of those the last appended.
         partition_by and window_by name the columns that give each row its cell. The second needs window_length.
-        policy has the fields of the API's Policy, such as {"fan_in": 4}.
+        policy has the fields of the API's Policy, such as {"fan_in": 4, "layout": {"compression": "zstd", "compression_level": 9}}.
         """
         instance("schema", schema, pa.Schema, "a pyarrow.Schema")
         instance("newest_wins", newest_wins, bool, "True or False")
@@ -366,11 +366,21 @@ def _file(what: str, path: str | os.PathLike[str] | None) -> str | None:
     return None if path is None else os.fspath(path)
 
 
-def _policy(policy: Mapping[str, int] | None) -> Message:
+def _policy(policy: Mapping[str, Any] | None) -> Message:
     given = {} if policy is None else instance("policy", policy, Mapping, 'a dictionary, such as {"fan_in": 4}')
-    return {
-        text("a field of policy", field): value
-        if isinstance(value, bool)
-        else whole_number(field, value, range(1 << 64))
-        for field, value in given.items()
-    }
+    return {text("a field of policy", field): _setting(field, value) for field, value in given.items()}
+
+
+def _setting(field: str, value: Any) -> Any:
+    if field == "layout":
+        return _policy(instance("layout", value, Mapping, 'a dictionary, such as {"compression": "zstd"}'))
+    if field == "compression":
+        if text(field, value) not in _COMPRESSIONS:
+            raise ValueError(f"compression is {value!r}, and must be one of {', '.join(_COMPRESSIONS)}")
+        return _COMPRESSIONS[value]
+    return value if isinstance(value, bool) else whole_number(field, value, range(1 << 64))
+
+
+_COMPRESSIONS = {name: f"COMPRESSION_{name.upper()}" for name in ("none", "snappy", "zstd")} | {
+    "inputs": "COMPRESSION_AS_INPUTS"
+}

@@ -26,6 +26,7 @@ _ROW_GROUP_BYTES = 32 << 20
 _ROW_GROUP_ROWS = 1 << 20
 # A merge reads no larger page.
 _MAX_CHUNK_BYTES = 1 << 30
+_CODECS = {"COMPRESSION_NONE": "none", "COMPRESSION_SNAPPY": "snappy"}
 _SAMPLE_ROWS = 10_000
 _SIGN = 1 << 63
 _WITHOUT_VIEWS = {pa.string_view(): pa.large_string(), pa.binary_view(): pa.large_binary()}
@@ -92,6 +93,7 @@ class SortedRows:
         # A column with no type is left out, and so reads as null whatever type it gets later.
         typed = [field for field in fit.schema if not pa.types.is_null(field.type)]
         self._schema = pa.schema(typed, notes_of(rows.schema) | (fit.schema.metadata or {}))
+        self._layout = fit.spec.get("policy", {}).get("layout") or {}
         self._is_published = fit.spec.get("iceberg") is not None
         has_int96 = any("INT96" in options.columns[field.name] for field in typed)
         is_mixed = has_int96 and not fit.settings["use_deprecated_int96_timestamps"]
@@ -120,7 +122,12 @@ class SortedRows:
 
     def parts(self, target_bytes: int) -> Iterator[Part]:
         count = self._rows.num_rows
-        step = max(1, count * min(target_bytes, _ROW_GROUP_BYTES) // max(1, _decoded_bytes(self._rows)))
+        most = max(1, count * min(target_bytes, _ROW_GROUP_BYTES) // max(1, _decoded_bytes(self._rows)))
+        # A table's size of row groups is as they are stored, which only writing one shows.
+        block_bytes = int(self._layout.get("block_bytes") or 0)
+        step = max(1, min(most, most * block_bytes // min(target_bytes, _ROW_GROUP_BYTES))) if block_bytes else most
+        codec = _CODECS.get(self._layout.get("compression", ""), "zstd")
+        level = (self._layout.get("compression_level") or None) if codec == "zstd" else None
         bounded = _leaves_with_true_bounds(self._rows, self._schema)
         end = 0
         while end < count:
@@ -128,7 +135,8 @@ class SortedRows:
             with pq.ParquetWriter(
                 sink,
                 self._mixed.schema if self._mixed else self._schema,
-                compression="zstd",
+                compression=codec,
+                compression_level=level,
                 write_page_checksum=True,
                 write_page_index=True,
                 write_statistics=bounded,
@@ -140,6 +148,8 @@ class SortedRows:
                     end = bisect.bisect_right(range(count), self._key(end - 1), lo=end, key=self._key)
                     # A few more rows of one key stay in the group, but many could be more than pyarrow reads back.
                     writer.write_table(self._written(group, end), min(2 * step, _ROW_GROUP_ROWS))
+                    if block_bytes:
+                        step = max(1, min(most, (end - start) * block_bytes // sink.tell()))
             data = self._mixed.relabelled(sink.getvalue()) if self._mixed else sink.getvalue()
             data = without_misleading_statistics(data) if self._is_published else data
             # The writer's own way to give the footer would hide the error of a failed write behind another.

@@ -35,7 +35,7 @@ func init() {
 
 // policyNeedsLevel5 reports whether a policy has a setting that a leader of the fifth release would ignore.
 func policyNeedsLevel5(p *tampv1.Policy) bool {
-	return p != nil && (p.TargetRuns != 0 || p.LeaveFullRuns != nil)
+	return p != nil && (p.TargetRuns != 0 || p.LeaveFullRuns != nil || p.Layout != nil)
 }
 
 // alterTable carries out all of a request or none.

@@ -40,7 +40,19 @@ func checkPolicy(p *tampv1.Policy) error {
 	}
 	return cmp.Or(atMost("the fan-in", p.GetFanIn(), maxFanIn), atMost("the weight", p.GetWeight(), maxWeight),
 		atMost("the target of runs", p.GetTargetRuns(), maxTargetRuns),
-		atMost("the quiet time in ms", p.GetQuietMs(), maxDurationMs), atMost("the purge period in ms", p.GetPurgeMs(), maxDurationMs))
+		atMost("the quiet time in ms", p.GetQuietMs(), maxDurationMs), atMost("the purge period in ms", p.GetPurgeMs(), maxDurationMs),
+		checkLayout(p.GetLayout()))
+}
+
+func checkLayout(layout *tampv1.Layout) error {
+	const maxLevel, leastBlockBytes, maxBlockBytes = 22, 1 << 10, 128 << 20
+	if _, known := tampv1.Compression_name[int32(layout.GetCompression())]; !known {
+		return fmt.Errorf("compression %d is unknown", layout.GetCompression())
+	}
+	if size := layout.GetBlockBytes(); size != 0 && (size < leastBlockBytes || size > maxBlockBytes) {
+		return fmt.Errorf("the block size is %d bytes, and must be from 1 KiB to 128 MiB", size)
+	}
+	return atMost("the level of compression", layout.GetCompressionLevel(), maxLevel)
 }
 
 func removesRows(req *tampv1.AlterTableRequest) bool {
