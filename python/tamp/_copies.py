@@ -1,6 +1,7 @@
 """Fragments that stand for a stored file, or for some of its rows, where pyarrow cannot be left to read that itself."""
 
 from collections.abc import Callable, Iterator
+from dataclasses import dataclass
 
 import pyarrow as pa
 import pyarrow.dataset as ds
@@ -24,15 +25,25 @@ def in_memory(rows: pa.Table, parquet: ds.ParquetFileFormat) -> ds.ParquetFileFr
     return parquet.make_fragment(sink.getvalue())
 
 
-def some_rows(file: ds.ParquetFileFragment, kept: pa.Array) -> Iterator[ds.ParquetFileFragment]:
-    """A row group that keeps only some of its rows is replaced by a copy in memory."""
+@dataclass(frozen=True)
+class Masked:
+    """A row group that keeps only some of its rows."""
+
+    group: ds.ParquetFileFragment
+    kept: pa.Array
+
+    def copy(self) -> ds.ParquetFileFragment:
+        return in_memory(chosen(self.group.to_table(), self.kept), self.group.format)
+
+
+def some_rows(file: ds.ParquetFileFragment, kept: pa.Array) -> Iterator[ds.ParquetFileFragment | Masked]:
     whole = []
     for group in file.row_groups:
         mask, kept = kept[: group.num_rows], kept[group.num_rows :]
         if mask.false_count == 0:
             whole.append(group.id)
         elif mask.true_count:
-            yield in_memory(chosen(file.subset(row_group_ids=[group.id]).to_table(), mask), file.format)
+            yield Masked(file.subset(row_group_ids=[group.id]), mask)
     if whole:
         yield file if len(whole) == file.num_row_groups else some_groups(file, whole)
 

@@ -16,13 +16,14 @@ import pyarrow.fs
 from ._checked import Checked
 from ._columns import RESERVED_NAMES, holds, plain
 from ._converting import cast, has_nested_nulls
-from ._copies import Test, in_memory, readable_as
+from ._copies import Masked, Test, in_memory, readable_as, some_rows
 from ._duckdb import has_far_times
 from ._errors import Error
 from ._forks import Refusal, is_refused, refuse_a_fork
 from ._kernels import WHOLE_BATCHES, chosen, has_matrices, unsliced
+from ._masked import MaskedFiles
 from ._mending import mended_footer
-from ._newest import without_overwritten
+from ._newest import wanted_rows
 from ._opening import File, Opener, fragment_of
 from ._options import Options
 from ._pool import REQUESTS_AT_ONCE, Pool
@@ -53,10 +54,12 @@ def files_dataset(
     opened: dict[File, ds.ParquetFileFragment] | None = None,
     passing: Test | None = None,
     outside: Sequence[ds.Expression] = (),
+    only_scanned: bool = False,
 ) -> ds.Dataset:
     """Takes each cell's runs, oldest first. keys chooses a range of the sort order. opened keeps files for later calls.
 
     passing tests the stored files' rows, where no filter can. outside describes the rows that are not in the range.
+    With only_scanned, the result may have no other method than scanner.
     """
     if reserved := set(RESERVED_NAMES) & set(schema.names):
         raise Error(
@@ -97,10 +100,24 @@ def files_dataset(
     with Pool(REQUESTS_AT_ONCE) as pool:
         parts = iter(list(pool.map(parts_of, files)))
     fragments: list[ds.Fragment] = []
+    masked: list[Masked] = []
     for cell in cells:
         runs = [[part for _ in run for part in next(parts)] for run in cell]
-        fragments += without_overwritten(runs, options, passing)
-    dataset = (_Files if for_view else _GuardedFiles)(fragments, stored, parquet, opener.filesystem)
+        for file, mask in wanted_rows(runs, options, passing):
+            for part in [file] if mask is None else some_rows(file, mask):
+                if not isinstance(part, Masked):
+                    fragments.append(part)
+                elif only_scanned and keys is None:
+                    masked.append(part)
+                else:
+                    fragments.append(part.copy())
+
+    def dataset_of(some: Sequence[ds.Fragment]) -> _Files:
+        return (_Files if for_view else _GuardedFiles)(some, stored, parquet, opener.filesystem)
+
+    dataset = dataset_of(fragments)
+    if masked:
+        return MaskedFiles(dataset_of, dataset, masked, dataset.may_pass)
     if keys is None:
         return dataset
     if compared == stored == schema:
@@ -273,6 +290,9 @@ class _Files(_Unsliced, ds.FileSystemDataset):  # type: ignore[misc]
         fragments, schema, parquet, _, *others = super().__reduce__()[1]
         parts = [f if f.buffer is not None else _Sent.of(f) for f in fragments]
         return _unpickled, (type(self), parts, schema, parquet, *others)
+
+    def may_pass(self, file: ds.ParquetFileFragment, expression: ds.Expression) -> bool:
+        return self._names_floats(expression) or bool(file.subset(expression, self.schema).row_groups)
 
     def _names_floats(self, expression: ds.Expression | None) -> bool:
         fields = [] if expression is None else _fields_in(self.schema, expression)

@@ -27,7 +27,8 @@ class Reader(ABC):
     schema: pa.Schema
 
     @abstractmethod
-    def _source(self, schema: pa.Schema, *, for_view: bool) -> Source: ...
+    def _source(self, schema: pa.Schema, *, for_view: bool, only_scanned: bool = False) -> Source:
+        """With only_scanned, the caller asks each dataset for nothing but scanners."""
 
     @abstractmethod
     def _marked(self) -> dict[str, pa.Field]:
@@ -54,7 +55,7 @@ class Reader(ABC):
         if connection is not None:
             instance("connection", connection, duckdb.DuckDBPyConnection, "a connection of DuckDB's")
         schema = duckdb_schema(self.schema)
-        dataset = Deferred(schema, self._source(schema, for_view=True))
+        dataset = Deferred(schema, self._source(schema, for_view=True, only_scanned=True))
         if connection is None:
             connection = duckdb.connect(config={"autoinstall_known_extensions": False})
         add_view(connection, self.table, self.schema, dataset)

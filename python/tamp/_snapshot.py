@@ -85,7 +85,7 @@ class Snapshot(Reader):
         marks = self._options.marks
         return {field.name: field for field in self._whole_schema() if field.name in marks} if marks else {}
 
-    def _source(self, schema: pa.Schema, *, for_view: bool) -> Source:
+    def _source(self, schema: pa.Schema, *, for_view: bool, only_scanned: bool = False) -> Source:
         refuse_a_fork()
         lost = self._hold and self._hold.lost
         if self._closed or lost:
@@ -110,7 +110,7 @@ class Snapshot(Reader):
             ]
             arguments = cells, options, schema, self._store.opener, self._rows
             read = functools.partial(files_dataset, *arguments, for_view=for_view, opened=opened, outside=self._outside)
-            rows = read()
+            rows = read(only_scanned=only_scanned and where is None)
             if condition and int96 and any(with_nanos(opened[file], int96) is not None for file in files):
                 rows = read(passing=functools.partial(passing, condition, self.schema, int96))
                 return rows if windows is None else filtered(rows, windows, self.schema, outside)

@@ -21,7 +21,7 @@ class Union(Reader):
     def __init__(self, snapshots: Sequence[Snapshot], table: str) -> None:
         self.snapshots, self.table, self.schema = list(snapshots), table, _schema_of(snapshots)
 
-    def _source(self, schema: pa.Schema, *, for_view: bool) -> Source:
+    def _source(self, schema: pa.Schema, *, for_view: bool, only_scanned: bool = False) -> Source:
         sources = [(snapshot._source(snapshot.schema, for_view=True), snapshot._options) for snapshot in self.snapshots]
 
         def dataset(wanted: Message | None) -> ds.Dataset:
