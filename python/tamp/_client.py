@@ -89,6 +89,7 @@ class Client:
         window_by: str | None = None,
         window_length: dt.timedelta | None = None,
         policy: Mapping[str, int | Mapping[str, int | str]] | None = None,
+        packs: bool = False,
     ) -> None:
         """Makes a table. If it exists with these keys, it gets any new columns and wider types, and keeps its policy.
 
@@ -96,6 +97,7 @@ class Client:
         column if it has one, and of those the last appended.
         partition_by and window_by name the columns that give each row its cell. The second needs window_length.
         policy has the fields of the API's Policy, such as {"fan_in": 4, "layout": {"compression": "zstd", "compression_level": 9}}.
+        With packs, the small files of a flush share objects. A table that exists keeps its own choice.
         """
         instance("schema", schema, pa.Schema, "a pyarrow.Schema")
         instance("newest_wins", newest_wins, bool, "True or False")
@@ -119,6 +121,8 @@ class Client:
             "policy": _policy(policy),
             "format_options": json.dumps(keys.chosen(), ensure_ascii=False),
         }
+        if instance("packs", packs, bool, "True or False"):
+            spec["packs"] = "PACKS_ON"
         schema = schema.with_metadata(readers_metadata(schema))
         try:
             self._nodes.create_table(self._schemas.judge(spec, schema).spec)
@@ -147,7 +151,7 @@ class Client:
         if not int(self._nodes.call("GET", table_path(spec["name"]))["table"]["files"]):
             return spec
         with self.snapshot(spec["name"]) as snapshot:
-            return self._schemas.with_stored(spec, columns_of_files(snapshot.files, snapshot._store), table_id)
+            return self._schemas.with_stored(spec, columns_of_files(snapshot._files, snapshot._store), table_id)
 
     def drop_columns(self, table: str, columns: Sequence[str]) -> None:
         """Hides columns at once. Merges then discard their values, and their names cannot be used again."""
@@ -269,7 +273,7 @@ class Client:
         return self._commit(dataclasses.replace(cells, _replaces=replacement))
 
     def _commit(self, append: Append) -> Appended:
-        [outcome] = flush(self._nodes, self._write, [append])
+        [outcome] = flush(self._nodes, self._write, self._writer.upload_kept, [append])
         if isinstance(outcome, Error):
             raise outcome
         return outcome
@@ -279,7 +283,7 @@ class Client:
 
         It is no transaction: one append that fails holds up no other. A FlushError then has each one's outcome.
         """
-        outcomes = flush(self._nodes, self._write, appends)
+        outcomes = flush(self._nodes, self._write, self._writer.upload_kept, appends)
         appended = [outcome for outcome in outcomes if isinstance(outcome, Appended)]
         if len(appended) < len(outcomes):
             raise FlushError(outcomes)

@@ -78,6 +78,8 @@ class FlushError(Error):
 
 # Uploads an append's rows under a lease, and returns the runs to commit.
 Writer = Callable[[Grant, Append], list[Message]]
+# Uploads the small files that the writer has kept for some leases. It returns the errors of those that must not commit.
+Packer = Callable[[Sequence[Grant]], dict[Grant, Error]]
 
 
 @dataclass
@@ -87,9 +89,11 @@ class _Part:
     leases: int = 0
     # How many of those had commits with new columns.
     races: int = 0
+    # The table did not take its packed files, so each must be an object of its own.
+    packs_refused: bool = False
 
 
-def flush(nodes: Nodes, write: Writer, appends: Iterable[Append]) -> list[Appended | Error]:
+def flush(nodes: Nodes, write: Writer, pack: Packer, appends: Iterable[Append]) -> list[Appended | Error]:
     """Goes in rounds. A part that is throttled, out of reach or loses its lease waits for the next, and holds up no other."""
     # Each is read before the next is made, which may end its stream.
     checked = map(_checked, appends)
@@ -105,7 +109,7 @@ def flush(nodes: Nodes, write: Writer, appends: Iterable[Append]) -> list[Append
             pause = max(pause, wait)
             if leased:
                 with _holding(nodes, {lease for _, lease in leased}) as held:
-                    _commit(nodes, _upload(write, leased), held)
+                    _commit(nodes, _upload(write, pack, leased), held)
                 for part, _ in leased:
                     _doubt_a_misfit(nodes, part)
         time.sleep(pause)
@@ -200,10 +204,12 @@ def _holding(nodes: Nodes, held: set[Grant]) -> Iterator[set[Grant]]:
                 batch(nodes, "release", [{"token": lease.granted["token"]} for lease in held], _RELEASE_TIMEOUT)
 
 
-def _upload(write: Writer, leased: Sequence[tuple[_Part, Grant]]) -> list[tuple[_Part, Grant, list[Message]]]:
+def _upload(
+    write: Writer, pack: Packer, leased: Sequence[tuple[_Part, Grant]]
+) -> list[tuple[_Part, Grant, list[Message]]]:
     def upload(pair: tuple[_Part, Grant]) -> tuple[_Part, Grant, list[Message]]:
         part, lease = pair
-        runs = []
+        runs, lease.may_pack = [], not part.packs_refused and not part.append._replaces
         try:
             runs = write(lease, part.append)
             # A producer's empty batch uses up its number, so that the next can follow.
@@ -216,7 +222,11 @@ def _upload(write: Writer, leased: Sequence[tuple[_Part, Grant]]) -> list[tuple[
             part.outcome.__cause__ = error
         return part, lease, runs
 
-    return [(part, lease, runs) for part, lease, runs in in_parallel(upload, leased) if part.outcome is None]
+    written = [(part, lease, runs) for part, lease, runs in in_parallel(upload, leased) if part.outcome is None]
+    failures = pack([lease for _, lease, _ in written])
+    for part, lease, _ in written:
+        part.outcome = failures.get(lease)
+    return [(part, lease, runs) for part, lease, runs in written if part.outcome is None]
 
 
 def _doubt_a_misfit(nodes: Nodes, part: _Part) -> None:
@@ -256,7 +266,9 @@ def _commit(nodes: Nodes, written: Sequence[tuple[_Part, Grant, list[Message]]],
         if lease.declaration and part.races < _MAX_RACES:
             part.races += 1
         part.outcome = _outcome(part, answer)
-        if not isinstance(answer, Error) and not isinstance(part.outcome, RefusedError | ConflictError):
+        if isinstance(answer, Error) or answer["verdict"].get("packs_refused"):
+            continue
+        if not isinstance(part.outcome, RefusedError | ConflictError):
             held.discard(lease)
 
 
@@ -282,6 +294,9 @@ def _outcome(part: _Part, answer: Message | Error) -> Appended | Error | None:
             )
         case "CONFLICT":
             return ConflictError(f"nothing was changed: {verdict['reason']}")
+        case "INVALID" if verdict.get("packs_refused") and not part.packs_refused:
+            part.packs_refused = True
+            return None  # That result can never commit, so another cannot double the rows.
         case "INVALID":
             return RefusedError("INVALID", f"nothing was added: {verdict['reason']}")
         case _:

@@ -1,10 +1,14 @@
 import contextlib
 import threading
 import time
+from typing import TYPE_CHECKING
 
 from ._errors import Error
 from ._forks import is_refused, note_use
 from ._nodes import Message, Nodes
+
+if TYPE_CHECKING:
+    from ._packing import Kept
 
 # How long a release may take. The lease expires anyway.
 _RELEASE_TIMEOUT = 2.0
@@ -18,6 +22,9 @@ class Grant:
         self.progress = 0
         # For an ingest: the declaration of the new columns that its commit gives the table, if there are any.
         self.declaration: Message | None = None
+        # For an ingest: whether its small files may wait for a pack, and those that do.
+        self.may_pack = False
+        self.kept: list[Kept] = []
 
 
 class Lease(Grant):

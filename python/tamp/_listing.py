@@ -11,7 +11,7 @@ import pyarrow as pa
 
 from ._arguments import WINDOWS, name, text, whole_number
 from ._columns import Columns, columns_in
-from ._errors import Error
+from ._errors import Error, RefusedError
 from ._joining import Times
 from ._keys import Key, KeyRange
 from ._nodes import Message, Nodes, table_path
@@ -71,6 +71,17 @@ class Selection:
         request = self.cells() | more | {key: value for key, value in others.items() if value}
         if self.min_window is not None or self.max_window is not None:
             request["filters_rows"] = True
+        # A node of an earlier release refuses a field that it does not know, so this one is sent only once a table needs it.
+        if not nodes.has_packs:
+            try:
+                return self._list(nodes, request, wait)
+            except RefusedError as refusal:
+                if "reads_packs" not in refusal.reason:
+                    raise
+                nodes.has_packs = True
+        return self._list(nodes, request | {"reads_packs": True}, wait)
+
+    def _list(self, nodes: Nodes, request: Message, wait: float) -> list[Message]:
         path = table_path(self.table) + "/files"
         if len(query := urlencode(request)) <= _LONGEST_QUERY:
             lines = nodes.stream("GET", f"{path}?{query}", wait=wait)

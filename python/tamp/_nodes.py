@@ -80,6 +80,8 @@ class Nodes:
         self._members = "0"
         self._learner: threading.Thread | None = None
         self.timeout = timeout
+        # Set once the cluster has shown a table with packs.
+        self.has_packs = False
         self._headers = {"Content-Type": "application/json", "Tamp-Client": os.urandom(8).hex()}
         self._tls = None
         if credential:

@@ -9,6 +9,7 @@ from typing import Any
 import pyarrow as pa
 import pyarrow.fs
 
+from ._packs import locate
 from ._retrying import retried
 
 # Each try of a read ends its buffer with another of these. One may be the true last byte.
@@ -17,7 +18,12 @@ _MARKS = b"\xa7\xd3\x9b\xe5"
 
 def opened(filesystem: pa.fs.FileSystem, path: str) -> pa.NativeFile:
     """It costs a request for the size, which pyarrow cannot be told."""
-    return retried(lambda: filesystem.open_input_file(path))
+    if not (packed := locate(path)):
+        return retried(lambda: filesystem.open_input_file(path))
+    # A packed file is small, so it is fetched whole.
+    with opened(filesystem, packed.path) as pack:
+        data = read_range(pack, packed.offset, packed.bytes) if packed.offset < pack.size() else b""
+    return pa.BufferReader(data)
 
 
 def read_range(source: pa.NativeFile, start: int, count: int) -> bytes:

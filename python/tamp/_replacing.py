@@ -33,9 +33,9 @@ class Replacement:
         self._remove_rows = instance("remove_rows", remove_rows, bool, "True or False")
         self._rows_read: int | None = None
         self._cells: dict[tuple[str, int], list[File]] = defaultdict(list)
-        for file in read.files:
+        for file in read._files:
             self._cells[file.partition, file.window].append(file)
-        self._lengths = {file.window_seconds for file in read.files} - {0}
+        self._lengths = {file.window_seconds for file in read._files} - {0}
         # The cluster needs no word on the others.
         self._keys_stay = read._options.newest_wins and len(self._cells) > 1
 
@@ -57,7 +57,7 @@ class Replacement:
         read = self._snapshot
         stored = [field for field in rows if "INT96" in read._options.columns.get(field.name, "")]
         names = [field.name for field in stored if not holds(field.type, lambda t: getattr(t, "unit", "") == "ns")]
-        for file in read.files if names else ():
+        for file in read._files if names else ():
             if (name := with_nanos(read._store.opener.open(file, parquet_format()), names)) is not None:
                 raise BadDataError(
                     f"column {name!r} is stored as INT96, with nanoseconds that the snapshot leaves out. To keep them, "
@@ -90,7 +90,7 @@ class Replacement:
     def check_count(self, runs: Sequence[Message]) -> None:
         """Refuses new runs that have fewer rows than were read, unless the caller has agreed to that."""
         read, given = self._snapshot, sum(file["rows"] for run in runs for file in run["files"])
-        had = sum(file.rows for file in read.files)
+        had = sum(file.rows for file in read._files)
         if given < had and read._options.newest_wins and not self._remove_rows:
             # The files also hold overwritten rows, which the snapshot does not show.
             cells = [[list(run) for _, run in groupby(cell, lambda f: f.position)] for cell in self._cells.values()]

@@ -16,6 +16,7 @@ from ._marks import plain_schema
 from ._nodes import Message
 from ._opening import File
 from ._options import Options
+from ._packs import locate
 from ._pruning import Pruner, Source
 from ._reader import Reader
 from ._store import Store
@@ -68,7 +69,12 @@ class Snapshot(Reader):
 
     @property
     def files(self) -> list[File]:
-        """Refuses to hand another engine more windows than were asked for."""
+        """Refuses to hand another engine more windows than were asked for, or paths that name no object."""
+        if any(locate(file.path) for file in self._files):
+            raise Error(
+                "the table has packs, so some of the snapshot's files are ranges of objects, which another engine "
+                'would not find. Read its dataset(), or end the packs with "tamp table alter --no-packs"'
+            )
         if self._times:
             raise Error(
                 "the snapshot has only some windows of a joined cell, and its files have the others too. "

@@ -80,6 +80,10 @@ class Store:
             )
 
     def put(self, key: str, data: pa.Buffer) -> str:
+        """put_as for a file of one lease."""
+        return self.put_as(_keys_like(key), data)
+
+    def put_as(self, keys: Iterator[str], data: pa.Buffer) -> str:
         """Stores an object, checks that it is there at its size, and returns its key.
 
         Each try after the first has another key, since a write that got no answer may still destroy a later one.
@@ -91,7 +95,7 @@ class Store:
                 "Give Client no filesystem, or one that can, such as s3fs's"
             )
         try:
-            return self._upload(_keys_like(key), data)
+            return self._upload(keys, data)
         except _NotKeptError as error:
             raise Error(f"nothing was added: {error}\n{_TRAILERS_ADVICE}") from None
         except Exception as error:

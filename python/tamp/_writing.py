@@ -1,6 +1,8 @@
 """Writes an append's rows to the store, in its table's schema."""
 
 import base64
+from collections import ChainMap
+from collections.abc import Sequence
 from dataclasses import replace
 from urllib.parse import urlencode
 
@@ -14,6 +16,7 @@ from ._lease import Grant
 from ._marks import has_marks, with_marks
 from ._nodes import Message, Nodes, table_path
 from ._options import Options
+from ._packing import Kept, in_packs, may_wait, upload
 from ._run import Part, SortedRows
 from ._schemas import Fit, Schemas
 from ._store import Stores, checksum
@@ -45,7 +48,10 @@ class Writer:
             if refusal.code != "CONFLICT":
                 raise
             return runs  # The lease's table was dropped, so its commit will be late.
-        return runs if declared.gives_the_files_of(fit) else self._runs(lease, append, declared, "again-")
+        if declared.gives_the_files_of(fit):
+            return runs
+        lease.kept.clear()
+        return self._runs(lease, append, declared, "again-")
 
     def _runs(self, lease: Grant, append: Append, fit: Fit, prefix: str) -> list[Message]:
         target_bytes = int(fit.spec["policy"]["target_file_bytes"])
@@ -66,12 +72,7 @@ class Writer:
             raise BadDataError(f"the rows cannot be sorted and written as Parquet: {error}") from error
 
     def _upload(self, lease: Grant, file_name: str, part: Part) -> Message:
-        path = self._stores.of(lease.granted).put(lease.granted["prefix"] + file_name, part.data)
-        if self._store_in_doubt and lease.granted.get("store_moved"):
-            self._confirm_store(lease, path)
-        lease.progress += 1
-        return {
-            "path": path,
+        message = {
             "bytes": len(part.data),
             "rows": part.rows,
             "min_key": base64.b64encode(part.min_key).decode(),
@@ -80,6 +81,33 @@ class Writer:
             "tombstones": 0,
             "bounds": base64.b64encode(part.bounds).decode(),
         }
+        file = Kept(lease, file_name, part.data, message)
+        if lease.may_pack and may_wait(lease, part.data):
+            lease.kept.append(file)
+            lease.progress += 1
+        else:
+            self._store([file])
+        return message
+
+    def upload_kept(self, leases: Sequence[Grant]) -> dict[Grant, Error]:
+        """Returns the errors of the leases that had a file in a pack which could not be uploaded."""
+
+        def store(pack: list[Kept]) -> dict[Grant, Error]:
+            try:
+                self._store(pack)
+            except Error as error:
+                return {file.lease: error for file in pack}
+            return {}
+
+        packs = list(in_packs([file for lease in leases for file in lease.kept]))
+        return dict(ChainMap(*in_parallel(store, packs))) if packs else {}
+
+    def _store(self, files: list[Kept]) -> None:
+        lease = files[0].lease
+        upload(self._stores.of(lease.granted), files)
+        if self._store_in_doubt and lease.granted.get("store_moved"):
+            self._confirm_store(lease, files[0].message["path"])
+        lease.progress += 1
 
     def _confirm_store(self, lease: Grant, uploaded: str) -> None:
         """A filesystem that was given may lead to where the store once was. One upload that the cluster finds settles it."""
