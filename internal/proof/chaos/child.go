@@ -186,7 +186,7 @@ func (c cutter) Capabilities() []string { return c.capabilities }
 func (c *child) merger(f format.Format) worker.Merger {
 	plain := worker.MergerFunc(func(ctx context.Context, task *worker.Task) (worker.Result, error) { return c.merge(ctx, task, f) })
 	if c.Index == 0 {
-		return plain
+		return packReader{plain}
 	}
 	return c.cutter(plain)
 }
@@ -256,10 +256,17 @@ func (c *child) ingest(ctx context.Context, table, name string, producer int, st
 		return err
 	}
 	defer w.Close()
+	write := c.history.writeRun
+	if ingest.GetTable().GetPacks() == tampv1.Packs_PACKS_ON {
+		write = func(w *format.RunWriter, rows []format.Row) ([]*tampv1.File, error) {
+			return c.history.keepRun(ingest, w, rows)
+		}
+		defer c.history.forgetKept(ingest)
+	}
 	partition, window, input := c.Plan.input(producer, step)
 	runs := make([]*tampv1.Run, len(input))
 	for i, rows := range input {
-		files, err := c.history.writeRun(w, rows)
+		files, err := write(w, rows)
 		if err != nil {
 			return err
 		}

@@ -60,7 +60,7 @@ func openCluster(ctx context.Context, cfg config, history *recorder) (c *cluster
 		err = c.start(ctx, cfg, history)
 	}
 	if err == nil {
-		c.inspector, err = c.root.Dial(client.Config{Addresses: c.addresses})
+		c.inspector, err = c.root.Dial(client.Config{Addresses: c.addresses, ReadsPacks: true})
 	}
 	return c, err
 }

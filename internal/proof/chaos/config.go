@@ -30,7 +30,7 @@ type config struct {
 	// These add loads, or narrow the faults.
 	minority, crowd, tls, uneven bool
 	noise                        []string
-	ages                         bool
+	ages, packs                  bool
 	python, linesMerger          string
 	// login is the root one of a secured cluster.
 	login local.Login
@@ -77,6 +77,7 @@ func (c *config) bind(f *flag.FlagSet) {
 		c.noise = strings.Split(list, ",")
 		return nil
 	})
+	f.BoolVar(&c.packs, "packs", false, "give three of every four loaded tables packs")
 	f.BoolVar(&c.ages, "ageing", false, "add Parquet tables whose windows are joined, and whose rows are deleted, downsampled and read by filters")
 	f.StringVar(&c.python, "python", "", "`interpreter` with the package tamp: add a table that the Python client writes and reads")
 	f.StringVar(&c.linesMerger, "lines-merger", "", "`program` such as examples/exec/merge_lines.py: add a table that it merges, as with --exec")
@@ -160,6 +161,8 @@ func (c config) check() error {
 		return errors.New("--noisy needs an open cluster")
 	case c.crowd && (c.ages || c.python+c.linesMerger != ""):
 		return errors.New("--ageing, --python and --lines-merger need real files, and --crowd has none")
+	case c.packs && (c.crowd || c.lastRelease != "" || c.disasters > 0):
+		return errors.New("--packs cannot go with --crowd, --last-release or --disasters")
 	case c.movesStore && (c.crowd || c.noise != nil):
 		return errors.New("--move-store needs every file to be in the store, so it cannot go with --crowd or --noisy")
 	case c.grows && (c.nodes < 5 || c.replicas != 3):

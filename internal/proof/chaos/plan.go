@@ -57,7 +57,7 @@ type plan struct {
 
 	Rate                     float64
 	Tables, Producers, FanIn int
-	Uneven                   bool
+	Uneven, Packs            bool
 	// A crowd has no files. LinesMerger is the program for the table of lines, if there is one.
 	Crowd       bool
 	LinesMerger string
@@ -68,7 +68,7 @@ func newPlan(c config) plan {
 	p := plan{
 		Name: "chaos-" + strings.ToLower(crand.Text()[:8]), Dir: c.dir, Seed: c.seed, Epoch: monotonic(),
 		Tables: c.tables, Producers: int(math.Ceil(c.rate * stepEvery.Seconds())), FanIn: c.fanIn,
-		Rate: c.rate, Uneven: c.uneven, Crowd: c.crowd, LinesMerger: c.linesMerger, Noise: c.noise,
+		Rate: c.rate, Uneven: c.uneven, Packs: c.packs, Crowd: c.crowd, LinesMerger: c.linesMerger, Noise: c.noise,
 	}
 	if p.Crowd {
 		p.Producers *= p.FanIn - 1
@@ -115,6 +115,9 @@ func (p *plan) spec(table int) *tampv1.TableSpec {
 		policy.TargetFileBytes = 0
 	}
 	spec := &tampv1.TableSpec{Name: p.tableName(table), Format: p.Name, Policy: policy}
+	if p.Packs && table%4 != 3 {
+		spec.Packs = tampv1.Packs_PACKS_ON
+	}
 	if appendOnly(table) {
 		spec.MergeRule = tampv1.MergeRule_MERGE_RULE_APPEND_ONLY
 	}

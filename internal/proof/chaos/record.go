@@ -43,6 +43,7 @@ type recorder struct {
 	out     *check.Writer
 	// login is that of its clients, unless they name another.
 	login local.Login
+	kept  keptRows
 }
 
 func newRecorder(p *plan, name string) (*recorder, error) {
@@ -77,7 +78,7 @@ func (h *recorder) connect(addresses []string) (*client.Client, error) {
 func (h *recorder) connectAs(login local.Login, addresses []string, options ...grpc.DialOption) (*client.Client, error) {
 	// A client that learnt the members' own addresses would go round the cuts, or leave the one node that it is meant to ask.
 	fixed := h.proxied || len(addresses) == 1
-	return login.Dial(client.Config{Addresses: addresses, FixedAddresses: fixed, InOrder: true, Observe: h.observe, DialOptions: options})
+	return login.Dial(client.Config{Addresses: addresses, FixedAddresses: fixed, InOrder: true, ReadsPacks: true, Observe: h.observe, DialOptions: options})
 }
 
 func (h *recorder) observe(e client.Event) {
@@ -87,6 +88,7 @@ func (h *recorder) observe(e client.Event) {
 		now := h.now()
 		h.answered(now-int64(time.Since(e.Asked)), event)
 	} else if e.Call.GetPoll() == nil {
+		h.recordKept(e.Call.GetCommit())
 		event.SentNs = h.now()
 		h.add(event)
 	}

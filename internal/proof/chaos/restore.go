@@ -62,7 +62,8 @@ func (r *run) drillRestore(ctx context.Context) error {
 			return found(11, "backup not restored", "%v", err)
 		}
 		defer restored.Close()
-		if err = r.scanRestored(ctx, restored); err == nil {
+		// A table with packs cannot be exported.
+		if err = r.scanRestored(ctx, restored); err == nil && !r.plan.Packs {
 			err = setExported(ctx, restored, r.tableNames()[0], exports)
 		}
 		if err != nil {
@@ -102,7 +103,7 @@ func (r *run) scanRestored(ctx context.Context, restored *local.Cluster) error {
 		return found(1, "table not restored", "the restored cluster has %d tables of %d", len(tables), want)
 	}
 	for _, table := range tables {
-		request := &tampv1.ListFilesRequest{Table: table.GetSpec().GetName()}
+		request := &tampv1.ListFilesRequest{Table: table.GetSpec().GetName(), ReadsPacks: true}
 		listing, err := restored.Client.List(ctx, request)
 		if err != nil {
 			return err

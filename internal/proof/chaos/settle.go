@@ -141,6 +141,9 @@ func (r *run) backlogLeft(ctx context.Context) error {
 // awaitRest returns once no table has changed for longer than anything waits before it merges.
 func (r *run) awaitRest(ctx context.Context) error {
 	longestWait := millis(max(quietMs, purgeMs) + 1500)
+	if r.plan.Packs {
+		longestWait = max(longestWait, millis(quietMs*3/2+2500)) // A file that no merge takes is copied out of its pack.
+	}
 	versions, changedAt := map[uint64]uint64{}, time.Now()
 	return await(ctx, settleTime, 250*time.Millisecond, 14, "no rest", func(ctx context.Context) error {
 		err := cmp.Or(r.backlogLeft(ctx), r.gapsLeft(ctx), r.anyTable(ctx, func(t *tampv1.Table) bool {
@@ -279,7 +282,7 @@ func (r *run) garbageLeft(ctx context.Context, live map[string]bool, swept epoch
 	if err := r.releaseImports(ctx); err != nil {
 		return err
 	}
-	if err := cmp.Or(r.anyTable(ctx, func(t *tampv1.Table) bool { return t.GetGarbageFiles() > 0 }), r.anythingToCollect(ctx)); err != nil {
+	if err := cmp.Or(r.anyTable(ctx, func(t *tampv1.Table) bool { return t.GetGarbageFiles() > 0 }), r.anythingToCollect(ctx), r.packsLeft(ctx, swept)); err != nil {
 		return err
 	}
 	backedUp, err := r.backedUpElsewhere(ctx)

@@ -276,13 +276,19 @@ func (h *recorder) writeRun(w *format.RunWriter, rows []format.Row) ([]*tampv1.F
 	if err != nil {
 		return nil, err
 	}
+	for i, recorded := range rowsOfFiles(files, rows) {
+		h.object(sent, check.Access_ACCESS_PUT, files[i].GetPath(), recorded)
+	}
+	return files, nil
+}
+
+func rowsOfFiles(files []*tampv1.File, rows []format.Row) (all [][]*check.Row) {
 	for _, file := range files {
 		recorded := make([]*check.Row, file.GetRows())
 		for i := range recorded {
 			recorded[i] = recordedRow(&rows[i])
 		}
-		rows = rows[len(recorded):]
-		h.object(sent, check.Access_ACCESS_PUT, file.GetPath(), recorded)
+		all, rows = append(all, recorded), rows[len(recorded):]
 	}
-	return files, nil
+	return all
 }

@@ -54,5 +54,5 @@ func (c *child) uneven(merger worker.Merger) worker.Merger {
 	if _, cuts := merger.(cutter); cuts {
 		return c.cutter(plain)
 	}
-	return plain
+	return packReader{plain}
 }

@@ -384,7 +384,7 @@ func (c *Checker) checkInvalid(l *lease, u use) {
 	if l.replacement || l.kind == ingest && l.table.mayHaveExpired(u.result, u.received) {
 		return
 	}
-	if l.kind == ingest && l.table.mayBeFalseReplay(u) {
+	if l.kind == ingest && (l.table.mayBeFalseReplay(u) || l.mayRefusePacked(u)) {
 		return
 	}
 	if s := u.result.step; l.kind == ingest && s.sequence > 1 {

@@ -13,6 +13,7 @@ type operation struct {
 	removed *object
 	// pauses is true if it may pause merging, and resumes if it is known to have resumed it.
 	pauses, resumes bool
+	endsPacks       bool
 }
 
 func (c *Checker) addOperation(at stamp, e *Admin) {
@@ -22,9 +23,10 @@ func (c *Checker) addOperation(at stamp, e *Admin) {
 		return
 	}
 	op := operation{
-		stamp:   at,
-		pauses:  alter.GetMergingPaused() || alter.GetExported() || len(e.GetImport().GetRuns()) > 0,
-		resumes: alter != nil && alter.MergingPaused != nil && !alter.GetMergingPaused() && e.GetTable() != nil,
+		stamp:     at,
+		pauses:    alter.GetMergingPaused() || alter.GetExported() || len(e.GetImport().GetRuns()) > 0,
+		endsPacks: alter != nil && alter.Packs != nil && !alter.GetPacks(),
+		resumes:   alter != nil && alter.MergingPaused != nil && !alter.GetMergingPaused() && e.GetTable() != nil,
 	}
 	if removal := alter.GetRemove(); removal != nil {
 		op.removed = c.object(removal.GetPath())

@@ -16,7 +16,7 @@ const defaultPurge = 24 * time.Hour
 // readySince returns a time by which a job was possible. That is never if the history does not show one.
 func (c *Checker) readySince(l *lease) moment {
 	unknown := moment{at: never}
-	if l.attempt != 1 || l.replacement {
+	if l.attempt != 1 || l.replacement || l.mayBeUnpacking() {
 		return unknown
 	}
 	var ready moment

@@ -80,7 +80,7 @@ func (l *lease) flawOf(r *result) string {
 				prefix = l.plainPrefix()
 			}
 			switch {
-			case !strings.HasPrefix(f.object.path, prefix) || !validName(f.object.path[len(prefix):]):
+			case !strings.HasPrefix(f.object.path, prefix) || !validName(f.object.path[len(prefix):]) && !l.isSoundPackedName(f.object.path[len(prefix):], f.bytes):
 				return "a path is not the lease's prefix and a plain name"
 			case f.rows == 0 || f.bytes == 0:
 				return "a file is empty"

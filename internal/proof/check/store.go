@@ -126,6 +126,7 @@ func (c *Checker) issuer(path string) *lease {
 }
 
 func (c *Checker) checkStore() {
+	c.spreadPacks()
 	for _, r := range c.removals {
 		if r.inferred && c.mayHaveBeenHidden(r) {
 			// If the object never came back, it was gone by the inventory at the latest.

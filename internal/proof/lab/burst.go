@@ -42,6 +42,7 @@ var burst = scenario{
 	flags: func(c *config, f *flag.FlagSet) {
 		f.IntVar(&c.rows, "rows", c.rows, "rows in each ingested file")
 		f.IntVar(&c.flush, "flush", c.flush, "files that a writer uploads and then commits in one call, each for another job")
+		c.bindPacks(f)
 		f.BoolVar(&c.uploadFirst, "upload-first", false, "upload before the clock starts, with one ingest for each job, and time the store alone too")
 		f.BoolVar(&c.restore, "lose-disks", false, "at the end, destroy every coordinator's disk, restore from the store, and check every row again")
 		f.DurationVar(&c.killLeaderAfter, "kill-leader-after", 0, "kill the first shard's leader this long after the clock starts, for as long again")
@@ -50,8 +51,8 @@ var burst = scenario{
 		if c.rows < 1 {
 			return errors.New("--rows must be above 0")
 		}
-		if c.flush > 1 && c.uploadFirst {
-			return errors.New("--flush and --upload-first do not go together")
+		if (c.flush > 1 || c.store.packs) && c.uploadFirst {
+			return errors.New("--upload-first goes with neither --flush nor --packs")
 		}
 		if c.restore && c.cluster != "" {
 			return errors.New("--lose-disks needs a cluster of the lab's own")
@@ -166,6 +167,9 @@ func runBurst(ctx context.Context, b *bench) error {
 	if delay := time.Duration(b.cluster.settings.GetDeleteDelayMs()) * time.Millisecond; delay <= shortDeleteDelay {
 		b.sayf("waiting for the collector")
 		if err := f.awaitCollector(ctx); err != nil {
+			return err
+		}
+		if err := f.awaitPacks(ctx); err != nil {
 			return err
 		}
 		b.reportStore()

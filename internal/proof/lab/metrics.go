@@ -57,6 +57,7 @@ var metrics = scenario{
 }
 
 func (m *metricsFlags) bind(c *config, f *flag.FlagSet) {
+	c.bindPacks(f)
 	f.StringVar(&m.kindNames, "kinds", everyKind, "`kinds` that the tables take in turn, separated by commas: sstable or parquet; /time, /series or /tenant; /append or /newest")
 	f.IntVar(&m.cells, "cells", m.cells, "cells of --fan-in files each")
 	f.IntVar(&m.deepCells, "deep-cells", 4, "further cells of --deep-files files each, in the first tables")
@@ -177,7 +178,7 @@ func (m *metricsRun) plan(ctx context.Context) error {
 	}
 	return parallel(ctx, 64, len(m.tables), func(ctx context.Context, i int) error {
 		spec := kindOf(m.tables[i]).Spec(m.tables[i].name)
-		spec.Policy = &tampv1.Policy{FanIn: uint32(m.fanIn)}
+		spec.Policy, spec.Packs = &tampv1.Policy{FanIn: uint32(m.fanIn)}, m.packs()
 		if f.shrink > 1 {
 			spec.Policy.TargetFileBytes, spec.Policy.FullRunBytes = targetFileBytes/f.shrink, fullRunBytes/f.shrink
 		}

@@ -75,7 +75,7 @@ func (b *bench) awaitRest(ctx context.Context) (p progress, err error) {
 		// Only a shard's leader knows its ready jobs, so every replica is asked.
 		for _, node := range all {
 			for _, s := range node.GetShards() {
-				if _, seen := p.shardsIdle[s.GetShard()]; !seen || s.GetReadyJobs()+s.GetRunningJobs()+s.GetWaitingJobs()+s.GetGarbageFiles() > 0 {
+				if _, seen := p.shardsIdle[s.GetShard()]; !seen || s.GetReadyJobs()+s.GetRunningJobs()+s.GetWaitingJobs()+s.GetGarbageFiles()+s.GetEmptiedPacks() > 0 {
 					p.idle, p.shardsIdle[s.GetShard()] = time.Now(), time.Now()
 				}
 			}

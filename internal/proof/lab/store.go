@@ -20,6 +20,8 @@ const (
 
 // storeFlags choose the store of a scenario that has one.
 type storeFlags struct {
+	// packs gives the tables packs.
+	packs  bool
 	kind   string
 	model  distant.Model
 	madeUp bool

@@ -27,7 +27,8 @@ func (u *universe) otherStore(s *store) *store {
 type mirror struct {
 	to *store
 	// It misses one object in so many, unless that is 0.
-	missOneIn int
+	missOneIn   int
+	missedPacks map[string]bool
 	// It may bring the chain too, but no more once a history has written there, since that might be a rival's.
 	withChain bool
 }
@@ -46,7 +47,7 @@ func (s *store) startMirror(m *mirror) {
 
 func (s *store) copyToMirror(path string) {
 	m := s.mirror
-	if m == nil || m.missOneIn > 0 && s.oneIn(m.missOneIn) {
+	if m == nil || m.misses(s, path) {
 		return
 	}
 	if o := s.objects[path]; o != nil {

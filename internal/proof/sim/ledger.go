@@ -30,6 +30,7 @@ type ledger struct {
 	archive *store
 	links   map[string]*link
 	cuts    map[string]uint64
+	packs   packs
 	// uploaded has every data object that was ever put.
 	uploaded map[string]*object
 

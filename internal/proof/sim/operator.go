@@ -97,6 +97,9 @@ func (o *operator) rest() {
 		case o.plan.curated && !o.weather.healed && o.oneIn(4):
 			o.weather.operating++
 			o.curate(spec)
+		case o.plan.packing && !o.weather.healed && o.oneIn(20):
+			o.weather.operating++
+			o.switchPacks(spec)
 		case o.plan.slowChecks && !o.weather.healed:
 			o.weather.operating++
 			o.pause(spec)

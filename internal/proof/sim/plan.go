@@ -48,6 +48,8 @@ type plan struct {
 	blocks bool
 	// In a replacing run, a writer replaces cells that it has read.
 	replacing bool
+	// In a packing run, most tables have packs.
+	packing bool
 	// In an erasing run, an operator deletes rows.
 	erasing bool
 	// In an ageing run, package ageing writes, ages and reads each table.

@@ -86,7 +86,7 @@ func (w *writer) ingest(spec *tampv1.TableSpec, producer string) {
 				}
 				request.Runs = append(request.Runs, run)
 			}
-			u.put(func() {
+			u.putOrPack(request.Runs, func() {
 				h.commit(request, func(kind tampv1.VerdictKind) {
 					w.noteGuarded(lease, request, h.verdict)
 					if w.note(name, request, kind); isCommitted(kind) {
@@ -137,6 +137,7 @@ func (c *client) poll(slot int, formats []string) {
 	again := func() { c.poll(slot, formats) }
 	request := &tampv1.PollRequest{Formats: formats, Worker: c.name, WaitMs: pick[uint64](c.world, 500, 5000, 5000), HonoursCuts: c.build.claimsCuts}
 	request.MemoryBytes, request.Capabilities = c.memoryBytes(), append(c.capabilities(), c.sliceCapabilities(formats)...)
+	request.Capabilities = append(request.Capabilities, c.packCapabilities(formats)...)
 	c.call(&tampv1.Call{Request: &tampv1.Call_Poll{Poll: request}}, func(a *tampv1.Answer) {
 		switch lease := a.GetLease(); {
 		case lease == nil:

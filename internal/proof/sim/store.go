@@ -220,7 +220,7 @@ func (w *world) remove(s *store, path string) {
 	s.checkNotNeeded(path, w)
 	s.checkHeadKnows(path, w)
 	name, _ := rules.ParsePath(root, path)
-	if since, paused := w.pausedSince[uint64(name.Table)]; paused && s.roundBegan > since {
+	if since, paused := w.pausedSince[uint64(name.Table)]; paused && s.roundBegan > since && !w.isInSpentPack(path) {
 		w.fail("%s is deleted by a round that began after its table's deleting was paused", path)
 	}
 	if s.isSole(path) && !w.dropped[uint64(name.Table)] && !w.dropped[s.imported[path]] {

@@ -43,6 +43,7 @@ func (w *world) loseStore(age time.Duration) func() {
 	start := w.now
 	return func() {
 		s.loss = nil
+		w.hinderLooks(w.now) // No leader may have been there to note it.
 		w.recordFault(&check.Fault{Kind: "store lost", Effect: check.Effect_EFFECT_STORE_LOSS}, start, 0)
 	}
 }
