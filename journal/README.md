@@ -147,7 +147,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Unneeded objects](unneeded-objects.md) | When may an imported object go? |
 | [Retention and wall clocks](retention-and-wall-clocks.md) | How far is a clock trusted to remove data? |
 | [Removing and replacing files](removing-and-replacing-files.md) | How does a bad file leave its table? |
-| [Packs](packs.md) | How can many small files share one object? A design. |
+| [Packs](packs.md) | How can many small files share one object? |
 | [Calling a deletion erased](erasure.md) | What may still hold deleted rows, and how is each checked? |
 
 ## Operating

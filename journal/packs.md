@@ -1,6 +1,6 @@
 # How can many small files share one object?
 
-**A design, not yet built.** The figures are from throwaway prototypes of the fifth release, with one run each unless a range is given.
+[The manual](../docs/packs.md) says how to use packs. The figures here are from throwaway prototypes of the fifth release, with one run each.
 
 ## The problem
 
@@ -21,13 +21,13 @@ Packs are chosen. They keep every table's own settings, verdicts and rights, and
 
 ## The design
 
-A table asks for packs. A *pack* has at most 512 files and 1 MiB, from ingests of one shard and one credential. A packed file has at most 256 KiB, and a checksum. Merges' outputs are never packed.
+A table asks for packs. A *pack* has at most 256 files and 1 MiB, from ingests of one shard and one credential. A packed file has at most 256 KiB, and a checksum. Merges' outputs are never packed.
 
-**A packed file is an ordinary file with its own token.** Its path also says where it lies: the pack's name, the file's number in the pack, and its offset.
+**A packed file is an ordinary file with its own token.** Its path also says where it lies: the pack's name, the file's number in the pack, its offset and size, and the name that it would have had alone.
 That is in the path because garbage records, backups and salvage keep little but paths. No object has that path, so a program that does not know packs cannot misread one.
-A pack's name has its credential, the first and last of its files' tokens, its number of files, its size and a serial number. Each copy or retry of the upload takes a new serial number, so no two writes race for one name.
+A pack's name has its shard, the first and last of its files' tokens, its number of files, its size and a serial number. Each copy or retry of the upload takes a new serial number, so no two writes race for one name.
 
-For each pack of which a file has committed, the shard keeps which of its files have committed, and how many of those are still *known*: live, dropped, kept for a backup or waiting as garbage.
+For each pack of which a file has committed, the shard keeps the first committer's credential, which of its files have committed, and how many of those are still *known*: live, dropped, kept for a backup or waiting as garbage.
 
 | Rule | A case |
 | --- | --- |
@@ -39,15 +39,16 @@ For each pack of which a file has committed, the shard keeps which of its files 
 
 An exhaustive model of one pack of three files, with settling, rewinds, a takeover and a copy of the cluster, lost nothing in 9,417 states, and lost rows within seven steps when any clause was left out. It models the rules with a count of commits, and no code.
 
-## What a second reading changed
-
-A model that had not written the first design read it against the catalog. Nothing here was run.
+## Why the rules are as they are
 
 - **A count of commits is not enough, so the record says which files have committed.** A writer that commits one range twice, under two tokens, would bring the count to the pack's number of files while another file has not committed. Rule 5 would then delete that file's only copy.
 - **A pack belongs to one credential.** Otherwise a writer that is limited to table A could commit a range of a pack of table B's writer, and so mark B's file as committed.
 - **Rule 2 ends once all files have committed.** A pack's range may include a pin's or a job's token, which can stay open for an hour.
 - **A pack can become an earlier epoch's upload late.** If an operator removes such uploads while a pack still has a known file, that pack must be counted again, and named in status, when its last file goes.
 - **One paused table holds every partly committed pack of its shard,** since the pack's name does not say whose the uncommitted file was. Status must name that table.
+- **Rule 5 holds only in the pack's own epoch.** A lagging copy of the bucket can have a pack, and lack the output that took its files' place. So after a recovery even a spent pack waits while deleting is paused, or a table lists a file that the store lacks. A file that only a backup names does not count, or the pack would wait for ever.
+- **A refused pack costs no verdict.** A table may end its packs while a writer uploads. The shard then refuses that result for good, and the writer commits plain objects under the same token.
+- **Packs end in two steps.** The table first takes no more packed files. Its leader later finds that none is live, and says so in the log with the table's revision, so a rewind in between voids that.
 - **A lagging copy of the bucket loses a pack's ingests together.** A restore must name each of them, and must not rebuild from a file that was condemned, though its bytes are still in a pack.
 
 ## What follows for the rest
@@ -55,9 +56,9 @@ A model that had not written the first design read it against the catalog. Nothi
 | Part | Treatment |
 | --- | --- |
 | Writers | The run writer keeps a small file's bytes, within a budget. The commit or the flush gathers them by shard, and uploads while the next pack gathers. A lone file goes as a plain object, so a lone writer waits for nobody. Gathering in the write itself would pack nothing for a loop that writes 500 tables and then flushes. |
-| Readers and workers | One function turns a path into an object and a range. A listing or a grant that has packed files needs a capability. |
+| Readers and workers | One function turns a path into an object and a range. It sits in `s3store` and `worker.Task`, below every format. The table's listings and jobs need a capability, whether or not they have a packed file just then, so an old program fails at once and not by chance. |
 | The collector | It skips a packed file's delete at the last step, and not before. Leaving the file out earlier would also skip the wait for a settled link. |
-| Files that no merge takes | A rewrite copies them out after 15 minutes, so that quiet merges come first. |
+| Files that no merge takes | A rewrite copies them out after one and a half quiet times, so that quiet merges come first. |
 | Deleting rows | They are not *erased* while the shard has a pack from before the deletion ended. A neighbour's backup can so delay that. |
 | Restores and takeovers | The records stay those of the latest state, since a rewind only turns one kind of known file into another. |
 | A table's restore, salvage and repair | They copy each range to a plain object. |
@@ -72,4 +73,3 @@ Deleting every pack older than the oldest one in use would need no records. But 
 - A job's ten inputs lay in ten different packs in every run. Reading by range took 13.8 requests a job, against 22.6.
 - Caching whole packs in every worker read 10 to 24 times the bytes, and was slower on MinIO. Read a whole pack only when several granted jobs need it.
 - Sixty separate writers without flushes put 1.2 files in a pack, and gained nothing.
-- Two runs never freed their last packs, probably because the counts lived only in a leader's memory.

@@ -12,11 +12,18 @@ import (
 // storeOrKeep returns a new file's path. An ingest may keep a small file, and upload it in a pack when it commits.
 func (t *Task) storeOrKeep(ctx context.Context, name string, body io.ReadSeeker, size int64) (string, error) {
 	if ingest, is := t.progress.(*client.Ingest); is && t.Job == nil && t.prefix == ingest.GetPrefix() {
-		if path, err := ingest.KeepForPack(t.store, name, body, size); path != "" || err != nil {
+		if path, err := ingest.KeepForPack(blamingStore{t.store}, name, body, size); path != "" || err != nil {
 			return path, err
 		}
 	}
 	return freshname.Put(ctx, t.store, t.Path(name), body, size)
+}
+
+// A blamingStore gives a commit's failed upload the error that the task would have given it.
+type blamingStore struct{ Store }
+
+func (s blamingStore) Put(ctx context.Context, path string, body io.ReadSeeker, size int64) error {
+	return storeFault(s.Store.Put(ctx, path, body, size))
 }
 
 // A PackReader is a [Merger] that reads its inputs through its [Task], or finds them with [client.Locate].

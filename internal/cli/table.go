@@ -83,6 +83,9 @@ type tableAlterCmd struct {
 	Merging     *string `enum:"on,paused" placeholder:"on|paused" group:"Changes" help:"Pause or resume the granting of the table's jobs."`
 	Deleting    *string `enum:"on,paused" placeholder:"on|paused" group:"Changes" help:"Pause or resume the deleting of its replaced files."`
 
+	packFlags `group:"Changes"`
+	NoPacks   bool `commandLineOnly:"" xor:"packs" group:"Changes" help:"Take no more packed files, and have workers copy the live ones out."`
+
 	icebergFlags   `group:"Changes"`
 	IcebergRewrite bool `commandLineOnly:"" help:"With --iceberg: have workers rewrite the files that some engine would misread, such as those that lack a newer column, and wait for that."`
 	NoIceberg      bool `commandLineOnly:"" xor:"iceberg" group:"Changes" help:"Stop publishing the table."`
@@ -99,6 +102,9 @@ func (c *tableAlterCmd) Run(ctx context.Context, out *console) error {
 		return new(*word == "paused")
 	}
 	request := &tampv1.AlterTableRequest{Table: c.Table, Policy: c.policy(), MergingPaused: paused(c.Merging), DeletingPaused: paused(c.Deleting)}
+	if c.Packs || c.NoPacks {
+		request.Packs = &c.Packs
+	}
 	if err := c.setJoining(request); err != nil {
 		return err
 	}
@@ -110,7 +116,7 @@ func (c *tableAlterCmd) Run(ctx context.Context, out *console) error {
 	} else if c.NoIceberg {
 		request.Iceberg = &tampv1.IcebergChange{Off: true}
 	}
-	if proto.Size(request.Policy) == 0 && request.Joining == nil && request.Iceberg == nil && c.Merging == nil && c.Deleting == nil {
+	if proto.Size(request.Policy) == 0 && request.Joining == nil && request.Iceberg == nil && request.Packs == nil && c.Merging == nil && c.Deleting == nil {
 		return usagef(`nothing to change; give a flag, such as --fan-in 4 or --merging paused. See "tamp table alter --help".`)
 	}
 	return c.call(ctx, func(altering context.Context, conn *connection) error {

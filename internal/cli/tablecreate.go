@@ -24,13 +24,14 @@ type tableCreateCmd struct {
 	VersionColumn string `placeholder:"NAME" help:"With --newest-wins, in Parquet: keep the row that is highest in this column of integers or times."`
 	tieFlags
 	icebergFlags
+	packFlags
 	policyFlags
 	connectFlags
 	jsonFlag
 }
 
 func (c *tableCreateCmd) Run(ctx context.Context, out *console) error {
-	spec := &tampv1.TableSpec{Name: c.Table, Format: c.Format, FormatOptions: c.FormatOptions, Policy: c.policy()}
+	spec := &tampv1.TableSpec{Name: c.Table, Format: c.Format, FormatOptions: c.FormatOptions, Policy: c.policy(), Packs: c.packs()}
 	if err := c.setMergeRule(spec); err != nil {
 		return err
 	}

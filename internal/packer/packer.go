@@ -100,22 +100,25 @@ func (p *Packer) enter(files []*File) []*member {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	members := make([]*member, len(files))
-	var joined []*line
+	// A line is busy only with other calls' uploads, so the last pack of a large flush does not wait for its first.
+	wasBusy := map[*line]bool{}
 	for i, f := range files {
 		l := p.lineOf(f)
+		if _, seen := wasBusy[l]; !seen {
+			wasBusy[l] = l.uploading > 0
+		}
 		if l.next != nil && !l.next.fits(f) {
 			p.start(l)
 		}
 		if l.next == nil {
 			l.next = &pack{first: f.Token.GetCounter(), last: f.Token.GetCounter(), done: make(chan struct{})}
-			joined = append(joined, l)
 		}
 		members[i] = l.next.add(f)
 	}
-	for _, l := range joined {
-		if l.next != nil && l.uploading == 0 {
+	for l, busy := range wasBusy {
+		if !busy {
 			p.start(l)
-		} else if next := l.next; next != nil && next.impatient == nil {
+		} else if next := l.next; next.impatient == nil {
 			next.impatient = time.AfterFunc(max(leastPatience, slowFactor*p.usual), func() { p.startIfNext(l, next) })
 		}
 	}

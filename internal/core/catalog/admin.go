@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -93,6 +94,7 @@ func (c *Catalog) createTable(spec *tampv1.TableSpec, importName string) *wire.O
 func (t *Table) asCreated(spec *tampv1.TableSpec) *tampv1.TableSpec {
 	spec = table.OverlayMessage(spec, &tampv1.TableSpec{Schema: t.state.Spec.GetSchema()})
 	spec.Downsampling, spec.SafeDefaults = t.state.Spec.GetDownsampling(), t.state.Spec.GetSafeDefaults()
+	spec.Packs = cmp.Or(spec.Packs, t.state.Spec.GetPacks()) // A program that makes sure of its table at each start need not know of them.
 	if spec.Iceberg != nil {
 		spec.Iceberg.Strict = t.state.Spec.GetIceberg().GetStrict()
 	}

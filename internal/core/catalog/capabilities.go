@@ -32,7 +32,7 @@ func (c *Catalog) noteNeeds(t *Table, before table.Capabilities) {
 		c.discardStaged(t.merges)
 	}
 	for _, j := range jobsOf(t) {
-		if j.lease != nil && now.OfWorkers != "" {
+		if j.lease != nil && now.OfWorkers != "" && !t.state.DiffersOnlyByPacks(now.OfWorkers, before.OfWorkers) {
 			c.abandon(j.lease, &tampv1.ReleaseRequest{Cause: tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK})
 		}
 	}

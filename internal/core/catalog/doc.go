@@ -33,6 +33,7 @@
 //   - job.go, merge.go and trouble.go hold runs for workers. slices.go and staged.go divide a large merge by keys.
 //   - Package runstore holds a table's runs. marks.go drops them.
 //   - Package garbage holds the names of removed files. garbage.go, kept.go, due.go and sweep.go give package collect its facts.
+//   - packs.go counts the files that share an object, packtables.go begins and ends a table's packs, and packholders.go says what keeps one.
 //   - Package cluster has the rules of the settings and the credentials, and cluster.go applies them.
 //   - joining.go says how a table may join its windows, and join.go does that.
 //   - downsampling.go says how a table is downsampled and what it then refuses, and folds.go stamps the jobs.

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/table"
+	"github.com/quarrystone/tamp/internal/packname"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -29,6 +31,14 @@ var doors = map[string]func(*Catalog){
 			c.Apply(&wire.Entry{Commands: []*wire.Command{{Op: &wire.Command_Result{Result: result}}}})
 		}
 	},
+	"pack": func(c *Catalog) {
+		begun := applyOne(c, &wire.Command{Op: &wire.Command_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: "t"}}})
+		if counter := begun.GetLease().GetToken().GetCounter(); counter != 0 {
+			req := packedResult(begun, packname.Pack{First: counter, Last: counter, Files: 1, Bytes: 1}, 0)
+			req.Runs[0].Window = someDay + 3600
+			c.Apply(&wire.Entry{Commands: []*wire.Command{{Op: &wire.Command_Result{Result: rules.ResultOf(req)}}}})
+		}
+	},
 	"import": func(c *Catalog) {
 		applyOne(c, &wire.Command{Op: &wire.Command_Import{Import: &tampv1.ImportRequest{Table: "t", Id: 64, Runs: []*tampv1.Run{hoursRun("new/0")}}}})
 	},
@@ -45,11 +55,11 @@ var doors = map[string]func(*Catalog){
 
 func TestEveryDoorJudgesEveryStateOfATableAndOfItsClone(t *testing.T) {
 	t.Parallel()
-	const all = "append import salvage"
+	const all = "append import salvage pack"
 	alter := func(format string, args ...any) string {
 		return `alter_table {table: "t" id: 64 revision: 1 ` + fmt.Sprintf(format, args...) + `}`
 	}
-	for name, state := range map[string]struct {
+	states := map[string]struct {
 		// The table's first import has the one, and is followed by the other.
 		joining, change string
 		// The doors that refuse the run, here and in a clone.
@@ -65,9 +75,23 @@ func TestEveryDoorJudgesEveryStateOfATableAndOfItsClone(t *testing.T) {
 		// Only a salvage brings rows that are older than these.
 		"deleting": {change: `delete_rows {table: 64 deletion {request: 1} filter {keys {}}}`, closed: "salvage", closedInClone: "salvage"},
 		"emptied":  {change: alter(`drop {}`), closed: "salvage"},
-	} {
-		original := New(0, 1, nil)
-		lines := []string{`create_table {spec {name: "t" format: "f"}}`, fmt.Sprintf(`import {table: "t" id: 64 %s runs {window: %d old(a)}}`, state.joining, someDay+3600)}
+		"packed":   {change: alter(`packs: true`)},
+	}
+	// Each state is also tried in a table that has packs, unless it cannot have them.
+	for _, name := range slices.Collect(maps.Keys(states)) {
+		if name != "exported" && name != "packed" {
+			states[name+", with packs"] = states[name]
+		}
+	}
+	for name, state := range states {
+		original, packs := New(0, 1, nil), "PACKS_ON"
+		if !strings.HasSuffix(name, "with packs") {
+			packs = "PACKS_OFF"
+		}
+		if !strings.Contains(name, "pack") {
+			state.closed, state.closedInClone = state.closed+" pack", state.closedInClone+" pack"
+		}
+		lines := []string{`create_table {spec {name: "t" format: "f" packs: ` + packs + `}}`, fmt.Sprintf(`import {table: "t" id: 64 %s runs {window: %d old(a)}}`, state.joining, someDay+3600)}
 		if state.change != "" {
 			lines = append(lines, state.change)
 		}

@@ -22,7 +22,7 @@ func (c *Catalog) CountPacks() (recorded, emptied int) {
 // PackFacts prepares to judge packs. It costs a visit to every open token.
 func (c *Catalog) PackFacts() *table.PackFacts {
 	facts := &table.PackFacts{
-		SweepFacts: *c.Sweep(nil), Shard: c.shard, Records: packs.of(c).Frozen(), Stopped: c.deletingStopped(), LacksFiles: StillLacksFiles(c.GivenUpFiles()),
+		SweepFacts: *c.Sweep(nil), Shard: c.shard, Records: packs.of(c).Frozen(), Stopped: c.deletingStopped(), LacksFiles: c.listsMissingFiles(),
 	}
 	if c.earlierCondemned() {
 		facts.Only = c.KnownTokens()
@@ -32,6 +32,14 @@ func (c *Catalog) PackFacts() *table.PackFacts {
 		return true
 	})
 	return facts
+}
+
+// listsMissingFiles reports whether a table is known to list a file that the store lacks.
+func (c *Catalog) listsMissingFiles() bool {
+	return slices.ContainsFunc(c.GivenUpFiles().GetUnreadable(), func(u *wire.Unreadable) bool {
+		t := c.peek(TableID(u.Table))
+		return t != nil && !t.state.Dropped
+	})
 }
 
 // pausedFor names a table whose pause of deleting may cover a file of a pack, or returns "".
@@ -54,7 +62,7 @@ func (c *Catalog) keeperOfEmptied(r packset.Record) string {
 	switch paused := c.pausedFor(r); {
 	case paused != "":
 		return fmt.Sprintf(`the pause of deleting in table %q: see "tamp resume --deleting"`, paused)
-	case isEarlier && StillLacksFiles(c.GivenUpFiles()):
+	case isEarlier && c.listsMissingFiles():
 		return `files that the store lacks, and that may have been merged from it: see "tamp verify"`
 	case isEarlier && !r.IsComplete():
 		return `a file whose commit a recovery may have lost: see "tamp salvage --remove-uploads"`
@@ -115,7 +123,7 @@ func (c *Catalog) putsOffForgetting(t *Table) bool {
 
 // withoutKnownPacks leaves out the shard's packs that it uses or will delete.
 func (c *Catalog) withoutKnownPacks(paths []string) []string {
-	lacksFiles := StillLacksFiles(c.GivenUpFiles())
+	lacksFiles := c.listsMissingFiles()
 	return slices.DeleteFunc(slices.Clone(paths), func(path string) bool {
 		p, isPack := packname.ParsePath(c.Settings().GetRoot(), path)
 		if !isPack || p.Shard != c.shard {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/quarrystone/tamp/internal/core/packset"
 	"github.com/quarrystone/tamp/internal/core/rules"
@@ -26,6 +27,12 @@ func needsOfTable(spec *tampv1.TableSpec) Capabilities {
 		needs.OfWorkers = cmp.Or(needs.OfWorkers, spec.GetFormat()) + PacksCapability
 	}
 	return needs
+}
+
+// DiffersOnlyByPacks reports whether two needs of a table's workers are the same for a job that has no packed input.
+func (t *State) DiffersOnlyByPacks(a, b string) bool {
+	plain := func(need string) string { return strings.TrimSuffix(cmp.Or(need, t.Spec.GetFormat()), PacksCapability) }
+	return plain(a) == plain(b)
 }
 
 // TakesPacked reports whether an ingest may commit packed files.
@@ -89,7 +96,7 @@ type PackFacts struct {
 	Stopped bool
 	// A pack whose first token is no later than this may have a file of a table in which deleting is paused.
 	PausedThrough uint64
-	// LacksFiles is set while the store is known to lack a file that a table or a backup names.
+	// LacksFiles is set while the store is known to lack a file that a table lists.
 	LacksFiles bool
 }
 

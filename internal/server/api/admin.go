@@ -19,13 +19,8 @@ import (
 	"github.com/quarrystone/tamp/s3store"
 )
 
-var errNoPacks = conflict("this release cannot give a table packs")
-
 // CreateTable implements tampv1.TampServer.
 func (s *Service) CreateTable(ctx context.Context, req *tampv1.CreateTableRequest) (*tampv1.Table, error) {
-	if req.GetSpec().GetPacks() != tampv1.Packs_PACKS_OFF {
-		return nil, errNoPacks
-	}
 	if req.GetSpec().GetSchema() != "" {
 		if _, err := schemaOf(req.Spec); err != nil {
 			return nil, err
@@ -76,9 +71,6 @@ func (s *Service) CreateTable(ctx context.Context, req *tampv1.CreateTableReques
 
 // AlterTable implements tampv1.TampServer.
 func (s *Service) AlterTable(ctx context.Context, req *tampv1.AlterTableRequest) (*tampv1.Table, error) {
-	if req.Packs != nil {
-		return nil, errNoPacks
-	}
 	cmd, err := s.alteration(ctx, req)
 	if err != nil {
 		return nil, err
