@@ -58,7 +58,7 @@ func TestEachReleasesClusterUpgradesWhole(t *testing.T) {
 				r.wantTables(b.Tables, "--backup", b.ID)
 			}
 			if last := slices.DeleteFunc(r.paths("tamp/stamps/"), func(path string) bool {
-				return !strings.Contains(path, fmt.Sprint("/", uint64(math.MaxUint64), "-"))
+				return !strings.HasSuffix(path, fmt.Sprintf("/%d-%016x", uint64(math.MaxUint64), 0))
 			}); len(last) != 4 && slices.Contains(beforeTheChain, name) {
 				t.Errorf("the last stamps are %v", last)
 			}
