@@ -2,7 +2,6 @@ package shipper_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -15,7 +14,6 @@ import (
 	"github.com/quarrystone/tamp/internal/core/outbox"
 	"github.com/quarrystone/tamp/internal/core/shard"
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
-	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -439,9 +437,9 @@ func TestALookInAStoreThatWasLeftGivesNoLeaseInTheNext(t *testing.T) {
 	})
 }
 
-func TestKnownBugAClusterThatNeverReachedItsStoreServesBesideItsSuccessor(t *testing.T) {
+func TestAClusterThatNeverSavedALinkDoesNotServeBesideItsSuccessor(t *testing.T) {
 	store := onebox.NewStore()
-	store.Before(down)
+	store.Before(noWrites)
 	inCluster(t, onebox.Options{Stores: map[string]*onebox.Store{onebox.Endpoint: store}}, func(c onebox.Table) {
 		c.CutOff(true)
 		copied := c.Image().Start(c.T).Table(c.Name)
@@ -457,10 +455,8 @@ func TestKnownBugAClusterThatNeverReachedItsStoreServesBesideItsSuccessor(t *tes
 			c.T.Errorf("the takeover waited only %v", time.Since(began))
 		}
 		copied.Ingest(1)
-		var wrong error
 		if lists(c) {
-			wrong = errors.New("the original lists its table without the successor's file")
+			c.T.Error("the original lists its table without the successor's file")
 		}
-		known.Bug(c.T, wrong)
 	})
 }

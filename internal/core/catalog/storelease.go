@@ -13,10 +13,10 @@ import (
 
 // StoreLeaseLength returns how long a look at the store lets a replica serve. It is 0 if the replica needs no lease:
 //   - the lease is off, or the level is too low for it;
-//   - the shard has never named a link, so that no restore can go on from it;
+//   - the cluster has no store;
 //   - its phase refuses every call already, with a better reason.
 func (c *Catalog) StoreLeaseLength() time.Duration {
-	if c.chain.GetNamed() == 0 && !c.chain.AwaitsPredecessor() || c.Level() < wire.Level5 || !c.chain.MayRead() {
+	if !c.HasStore() || c.Level() < wire.Level5 || !c.chain.MayRead() {
 		return 0
 	}
 	return c.chain.LeaseLength(c.Settings())
@@ -24,6 +24,12 @@ func (c *Catalog) StoreLeaseLength() time.Duration {
 
 // SetNoStoreLease says, before a read, why this replica has no store lease. It is empty if the replica may serve.
 func (c *Catalog) SetNoStoreLease(why string) { c.noLease = why }
+
+// MayHaveSuccessor reports whether this replica's store lease has ended for want of a good look. A recovery's wait and a move
+// have no lease either, but those are an operator's doing, and they end by themselves. Nothing that applies an entry may call it.
+func (c *Catalog) MayHaveSuccessor() bool {
+	return c.noLease != "" && !c.chain.AwaitsPredecessor() && c.chain.GetStage() != chainstate.Sealed && c.chain.GetStage() != chainstate.Arriving
+}
 
 // AwaitStoreLease returns the refusal of a call to a replica that has none.
 func AwaitStoreLease(why string) *wire.Outcome {

@@ -214,3 +214,23 @@ func TestARestoreIsRefusedInAStoreThatARunningClusterHasLeft(t *testing.T) {
 	restored.wantFailure("has moved from", restored.restore("latest", r.store.alias())...)
 	restored.wantFailure(other.endpoint, restored.restore("latest", r.store.alias())...)
 }
+
+// The old cluster cannot know that its successor has revoked the credential.
+func TestAnAdminOtherThanRootCannotTurnOffAStoreLeaseThatHasEnded(t *testing.T) {
+	r := start(t, local.Config{Nodes: 1, Shards: 1, TLS: true})
+	admin := r.operator
+	admin.login = r.Admin.Args()
+	r.createTable("t")
+	r.awaitShipped()
+	r.store.down.Store(true)
+	admin.awaitEndOfStoreLease()
+	turnOff := []string{"config", "set", "--store-lease", "off", "--accept-data-loss", "--timeout", "3s"}
+	r.await("the admin to be shut out", func() bool {
+		_, err := admin.run("", "credential", "list", "--timeout", "2s")
+		return err != nil && strings.Contains(err.Error(), "only the root credential")
+	})
+	admin.wantFailure("only the root credential", turnOff...)
+	admin.wantFailure(leaseHasEnded, "files", "t", "--timeout", "3s")
+	r.tamp(turnOff...)
+	admin.tamp("files", "t")
+}

@@ -38,8 +38,7 @@ func (k *Keyring) admit(ctx context.Context, authorization []string, r rule) (_ 
 		unwatch := context.AfterFunc(now.rootValid.ctx, func() { end(errRootReplaced) })
 		return ctx, func() { unwatch(); end(nil) }, nil
 	}
-	needsFresh := r&inOutage == 0
-	v, err := k.find(ctx, sum, needsFresh)
+	v, err := k.find(ctx, sum, r)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -49,7 +48,7 @@ func (k *Keyring) admit(ctx context.Context, authorization []string, r rule) (_ 
 	ctx, end := context.WithCancelCause(context.WithValue(ctx, callerKey{}, v.holder.Caller))
 	unwatch := context.AfterFunc(v.holder.ctx, func() { end(context.Cause(v.holder.ctx)) })
 	unwatchList := context.AfterFunc(v.confirmed.ctx, func() {
-		if needsFresh {
+		if r.needsFreshList() {
 			end(errUnconfirmed)
 		}
 	})

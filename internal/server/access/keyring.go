@@ -43,6 +43,9 @@ var (
 		"this node cannot check the credential, because it reaches no shard that knows it; try another node, or use the root credential")
 	errLost = status.Error(codes.Unavailable,
 		`this cluster has lost its store to another copy of it, or has yet to read it after a cold start, so only the root credential works: see "tamp status"`)
+	// An admin could otherwise turn the lease off, and then read every table.
+	errUnleased = status.Error(codes.Unavailable,
+		`the store lease has ended, so a recovery may have replaced this cluster and revoked that credential. Until the lease is back, only the root credential can administer it: see "tamp status"`)
 	// A worker exits when it is refused, and most suspensions end, so this is no refusal either.
 	errSuspended = status.Error(codes.Unavailable,
 		`an override has suspended that credential, in case its revocation was lost; an operator ends that with "tamp credential resume"`)
@@ -74,6 +77,8 @@ type Keyring struct {
 	copied bool
 	// lost is that of the latest list, which then confirms nothing.
 	lost bool
+	// unleased is that of the latest list too.
+	unleased bool
 	// unfinished is a credential that this node has seen revoked, and the latest list has not.
 	unfinished *tampv1.Credential
 	// confirmedAt is when the last read that succeeded began.
@@ -160,7 +165,7 @@ func (k *Keyring) refresh(ctx context.Context) (began time.Time, confirmed bool)
 	k.adopt(list)
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.confirmedAt = began
+	k.confirmedAt, k.unleased = began, list.GetUnleased()
 	if k.lost = list.GetLost(); k.lost {
 		k.confirmed.end(errLost)
 		return began, false
@@ -261,21 +266,22 @@ type view struct {
 	confirmed    *lifetime
 	confirmedAt  time.Time
 	copied, lost bool
+	unleased     bool
 	nextRead     <-chan struct{}
 }
 
 func (k *Keyring) view(sum digest) view {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return view{k.holders[sum], k.confirmed, k.confirmedAt, k.copied, k.lost, k.nextRead}
+	return view{k.holders[sum], k.confirmed, k.confirmedAt, k.copied, k.lost, k.unleased, k.nextRead}
 }
 
 // fresh also reads the clock, because a process that was paused may get here before its timer fires.
 func (v view) fresh() bool { return !v.confirmed.over() && time.Since(v.confirmedAt) < maxListAge }
 
 // find returns a view in which the secret's holder is set.
-func (k *Keyring) find(ctx context.Context, sum digest, needsFresh bool) (view, error) {
-	asked := time.Now()
+func (k *Keyring) find(ctx context.Context, sum digest, r rule) (view, error) {
+	asked, needsFresh := time.Now(), r.needsFreshList()
 	v := k.view(sum)
 	if v.holder == nil {
 		defer k.strangers.Add(-1)
@@ -283,7 +289,7 @@ func (k *Keyring) find(ctx context.Context, sum digest, needsFresh bool) (view, 
 			return v, errUnconfirmed
 		}
 	}
-	if v.holder == nil || needsFresh && !v.fresh() && !v.holder.over() {
+	if v.holder == nil || (needsFresh && !v.fresh() || v.unleased && r.administers()) && !v.holder.over() {
 		select {
 		case k.hurry <- struct{}{}:
 		default:
@@ -304,6 +310,8 @@ func (k *Keyring) find(ctx context.Context, sum digest, needsFresh bool) (view, 
 		return v, errLost
 	case v.holder == nil || needsFresh && !v.fresh():
 		return v, errUnconfirmed
+	case v.unleased && r.administers() && v.holder.Role == tampv1.Role_ROLE_ADMIN:
+		return v, errUnleased
 	}
 	return v, nil
 }

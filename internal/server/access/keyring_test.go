@@ -268,6 +268,24 @@ func TestAClusterThatHasLostAcceptsOnlyTheRootCredential(t *testing.T) {
 	})
 }
 
+func TestWithoutItsStoreLeaseAClusterIsAdministeredOnlyByTheRootCredential(t *testing.T) {
+	c := &cluster{list: listOf(1, false)}
+	withKeyring(t, c, func(t *testing.T, enter func(string, rule, error) context.Context) {
+		configuring, unleased := methodRules[tampv1.Tamp_Configure_FullMethodName], listOf(1, false)
+		unleased.Unleased = true
+		c.set(false, unleased)
+		time.Sleep(2 * refreshEvery)
+		enter("a", configuring, errUnleased)
+		enter("a", methodRules[tampv1.Tamp_ListCredentials_FullMethodName], errUnleased)
+		enter("root", configuring, nil)
+		// Workers must still be able to look at the store, and monitoring to raise the alarm.
+		enter("a", methodRules[tampv1.Tamp_CheckOutputs_FullMethodName], nil)
+		enter("a", methodRules[tampv1.Tamp_Status_FullMethodName], nil)
+		c.set(false, listOf(1, false))
+		enter("a", configuring, nil)
+	})
+}
+
 func onlyRoot(text string) *Secrets {
 	s := &Secrets{}
 	s.keys.Store(&keys{root: digest(secret.Digest(text)), rootValid: newLifetime()})

@@ -34,6 +34,11 @@ const (
 
 func (r rule) isLogged() bool { return r == admins || r&changes != 0 }
 
+func (r rule) needsFreshList() bool { return r&inOutage == 0 }
+
+// administers reports whether only admins may do it.
+func (r rule) administers() bool { return r&everyone == 0 }
+
 func (r rule) admits(role tampv1.Role) bool {
 	return role == tampv1.Role_ROLE_ADMIN || r&(1<<role) != 0
 }

@@ -222,7 +222,7 @@ func (s *Service) newestCredentials(ctx context.Context, genesis *tampv1.Genesis
 
 // join takes a credential as revoked if either list does, and as suspended or unconfirmed only if neither can vouch for it.
 func join(a, b *tampv1.CredentialList) *tampv1.CredentialList {
-	joined, places := &tampv1.CredentialList{FromCopies: true, Lost: a.GetLost() || b.GetLost()}, map[string]int{}
+	joined, places := &tampv1.CredentialList{FromCopies: true, Lost: a.GetLost() || b.GetLost(), Unleased: a.GetUnleased() || b.GetUnleased()}, map[string]int{}
 	for _, c := range slices.Concat(a.GetCredentials(), b.GetCredentials()) {
 		if i, seen := places[string(c.Digest)]; !seen {
 			places[string(c.Digest)] = len(joined.Credentials)
@@ -282,7 +282,10 @@ func (s *Service) ownCredentials(ctx context.Context, id uint32, req *tampv1.Lis
 
 func credentialsIn(c *catalog.Catalog) *tampv1.CredentialList {
 	list := c.Credentials()
-	return &tampv1.CredentialList{Credentials: list.GetCredentials(), Stamp: list.GetStamp(), Incarnation: c.Incarnation(), EndedIncarnations: c.EndedIncarnations(), Lost: c.Chain().HasLost() || c.RefuseBeforeFirstLook() != nil}
+	return &tampv1.CredentialList{
+		Credentials: list.GetCredentials(), Stamp: list.GetStamp(), Incarnation: c.Incarnation(), EndedIncarnations: c.EndedIncarnations(),
+		Lost: c.Chain().HasLost() || c.RefuseBeforeFirstLook() != nil, Unleased: c.MayHaveSuccessor(),
+	}
 }
 
 // LocalCredentials returns the list in this node's replica of shard 0, which may be behind, or nil.

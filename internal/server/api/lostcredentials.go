@@ -163,7 +163,7 @@ func (s *Service) withoutLost(ctx context.Context, copied credentialCopy, witnes
 			_ = s.suspendCopy(ctx, copied.shard, lost) // The next read of the copies tries again.
 		}()
 	}
-	return &tampv1.CredentialList{Credentials: list, Lost: copied.list.GetLost()}
+	return &tampv1.CredentialList{Credentials: list, Lost: copied.list.GetLost(), Unleased: copied.list.GetUnleased()}
 }
 
 // lostAmong returns the places of the working copies that shard 0 has lost, or may have. A witness is one of its lists, of any age,

@@ -363,7 +363,9 @@ type CredentialList struct {
 	// For the members' own use: the member has had the list from shard 0 since its process started.
 	HeardSinceStart bool `protobuf:"varint,6,opt,name=heard_since_start,json=heardSinceStart,proto3" json:"heard_since_start,omitempty"`
 	// Another copy of the cluster has continued its history, and may have revoked any of these. So none is accepted.
-	Lost          bool `protobuf:"varint,200,opt,name=lost,proto3" json:"lost,omitempty"`
+	Lost bool `protobuf:"varint,200,opt,name=lost,proto3" json:"lost,omitempty"`
+	// The store lease has ended, so a successor may have revoked any of these. None may administer the cluster meanwhile.
+	Unleased      bool `protobuf:"varint,201,opt,name=unleased,proto3" json:"unleased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -447,6 +449,13 @@ func (x *CredentialList) GetLost() bool {
 	return false
 }
 
+func (x *CredentialList) GetUnleased() bool {
+	if x != nil {
+		return x.Unleased
+	}
+	return false
+}
+
 var File_proto_tamp_v1_access_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_access_proto_rawDesc = "" +
@@ -471,7 +480,7 @@ const file_proto_tamp_v1_access_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"9\n" +
 	"\x16ListCredentialsRequest\x12\x1f\n" +
 	"\vknown_stamp\x18\x01 \x01(\x06R\n" +
-	"knownStamp\"\x90\x02\n" +
+	"knownStamp\"\xad\x02\n" +
 	"\x0eCredentialList\x125\n" +
 	"\vcredentials\x18\x01 \x03(\v2\x13.tamp.v1.CredentialR\vcredentials\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x06R\x05stamp\x12\x1f\n" +
@@ -480,7 +489,8 @@ const file_proto_tamp_v1_access_proto_rawDesc = "" +
 	"\x12ended_incarnations\x18\x04 \x03(\aR\x11endedIncarnations\x12 \n" +
 	"\vincarnation\x18\x05 \x01(\aR\vincarnation\x12*\n" +
 	"\x11heard_since_start\x18\x06 \x01(\bR\x0fheardSinceStart\x12\x13\n" +
-	"\x04lost\x18\xc8\x01 \x01(\bR\x04lost*_\n" +
+	"\x04lost\x18\xc8\x01 \x01(\bR\x04lost\x12\x1b\n" +
+	"\bunleased\x18\xc9\x01 \x01(\bR\bunleased*_\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vROLE_READER\x10\x01\x12\x0f\n" +

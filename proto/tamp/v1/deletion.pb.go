@@ -207,7 +207,7 @@ type Deletion struct {
 	// While it is DONE: what keeps its rows in the store, and about when that will let go. That is 0 if it is not known.
 	KeptBy       string `protobuf:"bytes,12,opt,name=kept_by,json=keptBy,proto3" json:"kept_by,omitempty"`
 	ErasedUnixMs int64  `protobuf:"varint,13,opt,name=erased_unix_ms,json=erasedUnixMs,proto3" json:"erased_unix_ms,omitempty"`
-	// Only in the answer to DeleteRows: as in a Listing.
+	// Only a member of the fifth release sets it, in the answer to DeleteRows, as in a Listing. Later ones refuse such a deletion.
 	Doubt         string `protobuf:"bytes,40,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -657,7 +657,7 @@ type Table struct {
 	DeletionBytesLeft uint64 `protobuf:"varint,352,opt,name=deletion_bytes_left,json=deletionBytesLeft,proto3" json:"deletion_bytes_left,omitempty"`
 	// The open ones wait for an operator, since the history that a recovery lost may have cancelled them.
 	DeletionsPaused bool `protobuf:"varint,353,opt,name=deletions_paused,json=deletionsPaused,proto3" json:"deletions_paused,omitempty"`
-	// Only in the answer to a drop of cells: as in a Listing.
+	// Only a member of the fifth release sets it, in the answer to a drop of cells, as in a Listing. Later ones refuse such a drop.
 	Doubt string `protobuf:"bytes,40,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	// The version of the last commit that gave a CommitRequest.read_version. In a published table, a replacement, a drop of
 	// cells and the removal of a file count too. Merges and other ingests do not.
