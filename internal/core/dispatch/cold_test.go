@@ -132,6 +132,33 @@ func TestACellThatIsBeingReadHoldsUpNoOther(t *testing.T) {
 	}
 }
 
+func TestAWorkerThatIsBackedOffIsNotSentAwayFromACellThatIsBeingRead(t *testing.T) {
+	r := newRig(t, nil, "t")
+	r.useDisk(nil)
+	for window := range int64(20) {
+		r.ingest("t", window, ones(10)...)
+	}
+	r.pass(headStart)
+	for range 3 {
+		r.catalog.ShedIdle()
+		r.catalog.ShedAtOnce(0)
+	}
+	for range failuresInARow {
+		r.failures.note(r.now, "", r.catalog.Table("t").ID(), catalog.AttemptEnd{Cause: failed})
+	}
+	for r.planOnce() != nil { // A few runs are always in memory.
+	}
+	if len(r.coldCells) == 0 {
+		t.Fatal("no cell is cold")
+	}
+	if away := r.NoJob().GetRefusal().GetRetryAfterMs(); away != 0 {
+		t.Errorf("the worker is to stay away for %d ms, in which the runs may leave memory again", away)
+	}
+	if r.endReads(); r.plan("") == nil {
+		t.Error("once the runs are read, the worker has no job")
+	}
+}
+
 // planOnce takes some steps, in which no read ends.
 func (r *rig) planOnce() (g *wire.Grant) {
 	for n := 0; n < 10 && g == nil; n++ {

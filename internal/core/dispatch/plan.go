@@ -84,7 +84,8 @@ func (d *Dispatcher) nextInQueue(f *format, by taker) (c choice, ok bool) {
 		if ok || d.misses >= maxMisses {
 			break
 		}
-		if paused {
+		// A table whose runs are being read comes back with them. A worker that was told to stay away would find them gone again.
+		if paused && t.coldCells == 0 {
 			passed = append(passed, t)
 		} else {
 			d.setCutsAside(t)

@@ -47,6 +47,8 @@ type run struct {
 	root string
 	// These say whether an override, a reboot of all, or a store that lacked objects has been among the faults.
 	overridden, coldStarted, storeWasLost atomic.Bool
+	// mayBeUpgraded is set from the first try at finishing an upgrade that may succeed.
+	mayBeUpgraded atomic.Bool
 	workers, writers                      []*local.Process
 
 	// nodeEpisode is held while nodes are being broken or upgraded.

@@ -224,7 +224,8 @@ func (r *run) breakOne(f fault, v victim, hold time.Duration) error {
 		err = b.mend()
 	}
 	r.history.fault(b.kind, b.target, b.effect, b.from, r.history.now())
-	if b.effect == check.Effect_EFFECT_STORE_LOSS {
+	// There is no store lease to end until the last release's cluster has been upgraded.
+	if b.effect == check.Effect_EFFECT_STORE_LOSS && (r.lastRelease == "" || r.mayBeUpgraded.Load()) {
 		r.history.fault("", "", check.Effect_EFFECT_WRONG_STORE, b.from, r.history.now())
 	}
 	return err

@@ -107,6 +107,7 @@ func (r *run) finishTooSoon(ctx context.Context, _ *rand.Rand) error {
 // finishUpgrade first tries twice while a node is killed. Its disk is slow meanwhile, so that the kill falls between two steps.
 func (r *run) finishUpgrade(ctx context.Context, random *rand.Rand) error {
 	const syncDelay = 100 * time.Millisecond
+	r.mayBeUpgraded.Store(true)
 	for range 2 {
 		node := random.IntN(len(r.cluster.Nodes))
 		process := r.cluster.Nodes[node]

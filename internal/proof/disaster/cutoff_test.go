@@ -121,12 +121,16 @@ func TestARequestThatIsLostInSilenceDoesNotHoldUpTheLinks(t *testing.T) {
 				case lost.Load() == req.URL.String():
 					repeated.Store(true)
 					rewritten.Store(method == http.MethodPut)
-				case method == http.MethodPut && lost.Load() != "":
-					// A write in doubt is never repeated under its name. The leader saves the same entries in a new turn.
-					repeated.Store(true)
 				}
 				return false
 			})
+			if method == http.MethodPut {
+				// A write in doubt is never repeated under its name. The leader must settle the same entries in a new turn.
+				r.await("a write to be lost", func() bool { return lost.Load() != nil })
+				before := r.settledLink()
+				r.await("a later link to be settled", func() bool { return r.settledLink() > before })
+				repeated.Store(lost.Load() != "")
+			}
 			if <-givenUp; !repeated.Load() {
 				t.Error("the request was repeated only once it had timed out")
 			}
@@ -135,4 +139,11 @@ func TestARequestThatIsLostInSilenceDoesNotHoldUpTheLinks(t *testing.T) {
 			}
 		})
 	}
+}
+
+// settledLink returns the name of shard 0's latest.
+func (o operator) settledLink() string {
+	overview, err := o.client().Status(o.ctx)
+	must(o.t, err)
+	return overview.GetShards()[0].GetChain().GetSettledLink()
 }

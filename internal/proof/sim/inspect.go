@@ -110,13 +110,13 @@ func (h *host) inspect() {
 	h.inspectMove(before)
 	h.inspectClosure()
 	h.inspectRoom()
-	h.inspectStoreLease()
 	if now.State != before.State || now.Term != before.Term || now.Recovery != before.Recovery {
 		h.logf("%v is now %+v", h, now)
 		if h.leads() {
 			h.inspectElection()
 		}
 	}
+	h.inspectStoreLease() // A new leader has had no time for a look, so this follows the note of its election.
 	if now.Applied != before.Applied {
 		h.inspectDurable(now.Applied)
 		h.inspectLevel()

@@ -93,6 +93,9 @@ type host struct {
 	readings  readings
 	// electedAt is when it last began to lead.
 	electedAt time.Duration
+	// leased says that it led under a store lease at inspectedAt. stoodStillAt is the end of its last pause.
+	leased                    bool
+	inspectedAt, stoodStillAt time.Duration
 	// compared is the index through which its stored entries have been held against the others'.
 	compared uint64
 }

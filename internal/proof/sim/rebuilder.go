@@ -80,12 +80,14 @@ func (h *holder) rebuild(spec *tampv1.TableSpec, lost *tampv1.Run) bool {
 	run.Partition, run.Window = lost.GetPartition(), lost.GetWindow()
 	request := &tampv1.CommitRequest{Runs: []*tampv1.Run{run}, Replaces: old.GetPath(), Rebuild: h.plan.rebuilding}
 	u.put(func() {
-		if run.GetFiles()[0].GetDigest() == old.GetDigest() {
-			h.store.rebuilt[old.GetPath()] = true
+		sound := run.GetFiles()[0].GetDigest() == old.GetDigest()
+		if sound {
+			h.rebuilds = append(h.rebuilds, sentRebuild{h.world, spec, old.GetPath(), run.GetFiles()[0].GetPath()})
 		}
 		h.commit(request, func(kind tampv1.VerdictKind) {
 			switch {
 			case isCommitted(kind):
+				h.store.rebuilt[old.GetPath()] = h.store.rebuilt[old.GetPath()] || sound
 				h.reach("missing output rebuilt")
 			case careless && kind == tampv1.VerdictKind_VERDICT_KIND_INVALID:
 				h.reach("wrong rebuild refused")
@@ -97,5 +99,23 @@ func (h *holder) rebuild(spec *tampv1.TableSpec, lost *tampv1.Run) bool {
 
 // isSole reports whether a file has the only copy of some rows: an output of the job that replaced it is lost, and not rebuilt.
 func (s *store) isSole(path string) bool {
-	return slices.ContainsFunc(s.sole[path], func(output string) bool { return !s.rebuilt[output] })
+	return slices.ContainsFunc(s.sole[path], func(output string) bool {
+		return !s.rebuilt[output] && !slices.ContainsFunc(s.rebuilds, func(r sentRebuild) bool { return r.lost == output && r.hasCommitted() })
+	})
+}
+
+// A sentRebuild may commit long before its sender hears so.
+type sentRebuild struct {
+	by         *world
+	spec       *tampv1.TableSpec
+	lost, path string
+}
+
+func (r sentRebuild) hasCommitted() bool {
+	for _, h := range r.by.hostsOf(r.by.groups[rules.ShardOf(r.spec.GetName(), r.by.plan.genesis.GetShards())]) {
+		if t := h.shard.Catalog().Table(r.spec.GetName()); t != nil && slices.Contains(slices.Collect(t.Image().Known), r.path) {
+			return true
+		}
+	}
+	return false
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores/shipper"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/core/outbox"
+	"github.com/quarrystone/tamp/internal/core/timing"
 	"github.com/quarrystone/tamp/internal/proof/check"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -20,6 +21,9 @@ import (
 
 // A leader must have its lease again this long after the last cause. That allows for a look that finds its replica behind.
 const leaseBackWithin = 4 * time.Second
+
+// A replica takes a step at every tick. After a longer gap it has been paused.
+const longestStep = 3 * timing.Tick
 
 // planStoreLease goes by the seed's digits. A quarter of the runs have no lease, since the chain's rules must hold without it.
 func (p *plan) planStoreLease(seed uint64) {
@@ -70,26 +74,62 @@ func (s *server) lookAsWorker(ctx context.Context, look *tampv1.StoreLook) ([]st
 	return paths, err
 }
 
-// hinderLooks notes a cause for which a look may be late, or fail.
-func (u *universe) hinderLooks(until time.Duration) {
-	u.looksHinderedAt = max(u.looksHinderedAt, until)
+// A hindrance is a time in which a look may have been held up, or failed.
+type hindrance struct{ from, until time.Duration }
+
+// hinderLooks notes one that begins now.
+func (w *world) hinderLooks(until time.Duration) {
+	w.looksHinderedAt, w.hindrances = max(w.looksHinderedAt, until), append(w.hindrances, hindrance{w.now, until})
+}
+
+// hinderedFor returns how long it was from the first hindrance since some time to the last.
+func (w *world) hinderedFor(since time.Duration) time.Duration {
+	first, last := w.now, since
+	for _, h := range w.hindrances {
+		if h.until >= since {
+			first, last = min(first, max(h.from, since)), max(last, min(h.until, w.now))
+		}
+	}
+	return last - first
+}
+
+// demandCauseOfLapse is for a leader that has just lost its lease, in a store that is its own. The lease is renewed when a third of it
+// has gone, and a look is repeated within a sixth. So looks must have been hindered for a third of its length, or the replica must have stood still.
+func (h *host) demandCauseOfLapse() {
+	c := h.shard.Catalog()
+	length := c.StoreLeaseLength() / time.Duration(h.plan.choreSpeed)
+	since := h.now - length
+	if max(h.electedAt, h.group.lastOutageAt, h.stoodStillAt, h.wrongStoreAt) >= since || h.group.outageSince != 0 || h.net.storms > 0 {
+		return
+	}
+	if h.reach("checked: causes of a store lease's end"); h.hinderedFor(since) < length/3 {
+		h.fail("Store lease: that of %v has ended, though looks were hindered for only %v of its %v: %v", h, h.hinderedFor(since), length, h.shard.Status().GetChain())
+	}
 }
 
 // inspectStoreLease records the time in which a shard's leader has no store lease as an outage.
 func (h *host) inspectStoreLease() {
 	g := h.group
-	if h != h.leaderOf(g) {
+	if h.now-h.inspectedAt > longestStep {
+		h.stoodStillAt = h.now
+	}
+	had := h.leased
+	if h.inspectedAt, h.leased = h.now, false; h != h.leaderOf(g) {
 		return
 	}
 	chain := h.shard.Catalog().Chain()
 	if h.store.loss != nil || chain.AwaitsPredecessor() || chain.SuspectsStore() || chain.Phase() != chainstate.Open {
-		h.hinderLooks(h.now)
+		h.looksHinderedAt, h.wrongStoreAt = max(h.looksHinderedAt, h.now), h.now
 	}
-	switch lacks := h.shard.LacksStoreLease(); {
-	case lacks:
+	// Twins and rollbacks may leave a history in a store that is not its own, for good.
+	ownsStore := h.plan.disasters == nil || len(h.worlds) == 1 && len(h.stores) == 1 && !h.store.anyRolledBack()
+	switch h.leased = !h.shard.LacksStoreLease(); {
+	case !h.leased:
+		if had && ownsStore && h.shard.Catalog().Chain().GetSettledName() != "" {
+			h.demandCauseOfLapse()
+		}
 		g.unleasedSince = cmp.Or(g.unleasedSince, h.now)
-		// Twins and rollbacks may leave a history in a store that is not its own, for good.
-		if since := max(g.unleasedSince, h.looksHinderedAt, h.electedAt, g.lastOutageAt); h.now-since > leaseBackWithin && h.plan.disasters == nil && h.net.storms == 0 && g.outageSince == 0 {
+		if since := max(g.unleasedSince, h.looksHinderedAt, h.electedAt, g.lastOutageAt); h.now-since > leaseBackWithin && ownsStore && h.net.storms == 0 && g.outageSince == 0 {
 			h.fail("%v has had no store lease since %v, though it can look at its store: %v", h, g.unleasedSince, h.shard.Status().GetChain())
 		}
 	case g.unleasedSince != 0:
@@ -141,7 +181,6 @@ func (h *host) noteAnswer(what string) {
 		case c.Chain().Owns(s.link.name):
 			s.answeredAt = cmp.Or(s.answeredAt, h.now)
 			h.reach("checked: answers of a successor")
-		case c.Chain().GetNamed() == 0: // The known bug of a cluster that has never reached its store.
 		case s.answeredAt != 0 && s.in.rolledBackAt < s.link.putAt && len(h.stores) == 1 && h.reached["an object of a chain rots"] == 0:
 			h.fail("Store lease: %v %s, though its successor, which wrote %v, has answered since %v", h, what, s.link, s.answeredAt)
 		}

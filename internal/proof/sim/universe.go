@@ -36,7 +36,12 @@ type universe struct {
 	jumped time.Duration
 	// looksHinderedAt is the last time at which a look at a store may have been held up, or failed.
 	looksHinderedAt time.Duration
-	successions     []*succession
+	hindrances      []hindrance
+	// wrongStoreAt is the last time at which some shard's store was not, or not yet, its own.
+	wrongStoreAt time.Duration
+	// rebuilds are those that were sent with the right rows.
+	rebuilds    []sentRebuild
+	successions []*succession
 	ledger
 	// outputsOf holds, for each file that a job has read, the outputs of all its attempts. It spans the histories,
 	// since one may delete the inputs of a job that another committed.
