@@ -33,14 +33,23 @@ They were judged by reasoning, and none was built.
 The merge runs on the operator's machine, one file at a time. Each lost output of a merge reads all the ancestors that overlap it, and uploads spare files on both sides, which the sweep removes.
 The commit path gains one look at a record, for results that name a producer.
 
+## The order of the ancestors
+
+A newest-wins table needs the true order. [Three faults](bugs/a-rebuild-merged-ancestors-out-of-order.md) gave a wrong one. Records now keep a rank where backups split a merge's inputs, and the plan sorts the ancestors by their merges' positions.
+
+## Searching by the digest
+
+The lost file's digest judges any guess, so a rebuild may try several, each at the cost of a merge: other orders, a deletion that the operator names, and [the uploads of replays](bugs/a-replay-did-not-bring-back-a-merged-ingest.md) in the places of lost ancestors. It makes at most 64 tries of each kind.
+
 ## What it does not do
 
-- A deletion or a downsampling is not repeated, so its output does not match. The operator can take the result with `--accept-data-loss`, and after a deletion must add `--undo-deletions` and delete again. A finished deletion's keys are erased from the catalog on purpose.
-- A lost ingest that was already merged is named by its path only. The catalog has no digest for garbage, so no replay can be matched with it.
-  At first such a replay was called a duplicate, although its rows were gone. Now a replay hears *sequence used* while it overlaps a given-up file and has no live twin. Once rows are given up, the table forgets its producers' earlier commits, with the same effect.
-- A replay does not take a lost file's place after a drop of columns, which changes its digest. Nor does it if only some of its files are lost and the commit is too old to compare.
-- Where a backup keeps some of a merge's inputs, their order among the others is inferred from the backups that name them, and then from their tokens. A wrong order fails the digest in a newest-wins table. The rebuild then tries up to 64 orders, and takes no result that does not match, even with consent. In an append-only table it can only reorder rows with equal keys.
-- Inputs that the catalog has deleted, and that a rolled-back store has again, are in no record. `remove-file` names them.
+- A downsampling is not repeated. One try passed the table's rule to the merge, and its result still did not match. The likely cause is that a fold moves rows' keys, so the lost file's range does not select its inputs. That was not confirmed.
+- A deletion is repeated only if the operator names it, since a finished deletion's keys are erased from the catalog on purpose. The command line takes one, and all that are named cover the same inputs.
+- The search among replays can run out of tries, if the lost ingests are not among the latest that were replayed. It takes no replay that went into a pack, and none from before a drop of columns for an ingest that was merged. `--accept-data-loss` and a new write remain.
+- A replay takes a lost ingest's place after a drop of columns only if the commit is among those that the table remembers.
+- Below level 5, the order of a merge's inputs is inferred where a backup keeps some of them. The rebuild tries up to 64 orders, and takes no result that does not match, even with consent.
+- A key that a merge dropped with its tombstone, and that was written again in a file which was then moved, has an order that no record gives. Three readings are tried. A history that needs different ones for two files would fail, and none was seen.
+- If Tamp has deleted a generation between a lost file and the ancestors that a backup keeps, the link is gone. Restore the table from that backup.
 - Only the built-in formats are merged, and only files with a digest can match.
 
 ## Wrong guesses
@@ -49,4 +58,4 @@ The first trace built a token's prefix without its lane letter, so no output fou
 
 Inputs were first ordered by token alone. A client takes tokens in blocks, so a later write can have an earlier token, and the digest refused the result.
 Ordering by backups first was still wrong in 2 of about 90 random histories, and consent then brought overwritten values back. Kept records now stay in their stored order, and other orders are tried.
-One of 24 random histories, with two backups and merges of several outputs, still fails to match. Its cause is not traced. Its result is now refused.
+The backups were then blamed for all that was left, but most of it came from merges in parts, and needed no backup.

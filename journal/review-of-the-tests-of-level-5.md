@@ -17,16 +17,20 @@ The reviewer's own repairs have had no second review. It did not review the lab'
 | The estate of `chores/takeover` | All its tests turn the store lease off. They are as strict as they were, but no longer cover a cluster with a lease. | `TestARecoveryUnderAStoreLeaseThatMeetsAFaultLosesNothing` passed. In one trial, all the estate's tests passed with a lease of 10 s. With 30 s, many exceed their time limit of 30 s. |
 | `TestARecoveryPausesDeletingInADroppedTable` | It stopped repeating its request, so it missed a retry that resumes a newer table of the same name. | The rig repeats it. The test passed. |
 
-## Still weaker
+## Weaker, and repaired later
 
-| Test | What can now pass | What would close it |
+Other models than the one that reviewed made these repairs, and nobody has reviewed them.
+
+| Test | What could pass | Repair, and what was run |
 | --- | --- | --- |
-| `testEveryOtherRequestFails`, in parts | Each part loses its answer once, where every other request did. The product itself is weaker here: one lost answer restarts the whole upload, and the eighth ends it. A large file on a link that loses many answers used to arrive, and now may not. | An upload that goes on without writing a part twice. |
-| The simulator's outage for the store lease | Any time in which a leader says that it has no lease is excused from the time bounds. The lease must return within 4 s of the last hindrance, but its *end* needs no cause. A lease that ends at one slow request passes. With disasters, or in a storm, even the 4 s are not demanded. | Demand that looks have failed for half the lease, or that the store was wrong. Until then `TestABrownoutStopsNothing` and chaos's `kill-store` cover it. |
-| The simulator's `wentBack` | Once a restore to a past time is planned in a store, any backup there may lack any file that never came. That lasts for the whole run, even if the restore never starts. Only backups that were made in that store, with no rollback, must be marked as lacking files. | Excuse only the files that this restore gave up. |
-| The simulator's `isSole` | An input may be deleted once a sound rebuild was *sent*, though it may not commit. Only runs with a rebuilder are affected. | Wait for the commit. |
-| `TestARequestThatIsLostInSilenceDoesNotHoldUpTheLinks` | A lost write must now be followed under another name, by design. But any write to the shard's folder counts, though it may be only a claim or a piece. | Demand a settled link while the request is open. |
-| The checker's `EFFECT_WRONG_STORE` | An empty or old store excuses the time bounds until 5 s after it. That is by design at level 5, but it also holds below it, during `--last-release`, where there is no lease. | Give the checker the level. |
+| `testEveryOtherRequestFails`, in parts | Each part lost its answer once, where every other request had. | [Each try at a part has its own number](one-write-for-each-name.md), so every other request fails again. |
+| The simulator's outage for the store lease | A lease could end with no cause, as at one slow request. With disasters it did not have to return. | Looks must have been hindered for a third of its length, unless the replica stood still or the store was wrong. A planted end at the first failed look was caught, in 1 of 60 seeds. Both demands now hold in a disaster with one history, one store and no rollback. Neither holds in a storm. |
+| The simulator's `wentBack` | Once a restore to a past time was planned, any backup could lack any file that never came. | Only a backup that another history made before that restore wrote to the store is excused. That is still more than the files that it gave up. No bug was planted. |
+| The simulator's `isSole` | An input could be deleted once a sound rebuild was sent. | It waits for the commit. No bug was planted. |
+| `TestARequestThatIsLostInSilenceDoesNotHoldUpTheLinks` | Any write to the shard's folder counted. | A later link must be settled while the request is open. |
+| The checker's `EFFECT_WRONG_STORE` | It excused the time bounds below level 5 too. | Chaos records it only once the upgrade may have finished. No such run was made. |
+
+The simulator also judged a new leader's lease just before it noted the election, and so blamed it for the time without a leader. It now notes the election first.
 
 ## Outdated by design, with a sound replacement
 

@@ -39,6 +39,17 @@ A replica serves only within 30 s of the start of a look that found the store to
 | The commit path | A reading of the clocks for each batch of commands and each entry. No request, entry or lock. |
 | A cold start | One listing for each replica, made beside the first look. |
 
+## Two gaps that were closed
+
+- **A shard that had never named a link needed no lease,** so that a new cluster could serve before it had reached its store. [It went on beside an override](bugs/a-cluster-that-never-saved-had-no-lease.md) from a copy of its disks. Now the lease holds from birth. A new cluster waits for one listing.
+- **A revoked admin could turn the old cluster's lease off.** [Only the root credential](bugs/a-revoked-admin-could-turn-the-lease-off.md) now administers a cluster whose lease has ended.
+
 ## What is left
 
-A shard that has never named a link needs no lease, so that a new or migrating cluster serves before it has reached its store. No restore can succeed such a shard, but the simulator found that an override from a copy of its disks can. Such a recovery now waits too, in case the original has since named a link. An original that never does goes on serving. `tamp init` checks the store, so that needs a cut in the cluster's first moments. Asking for a lease from birth was not tried.
+These were looked at again, by reasoning alone.
+
+| Gap | What would close it | Why not |
+| --- | --- | --- |
+| Commits that were acknowledged while only workers reached the store are lost to a recovery. | Workers write the links, or the lease ends when saving stops. | The first gives every worker the power to write the cluster's history. The second stops service when the coordinators' keys expire, which is what workers' looks are for. |
+| A write can go to a wrong store before the next look. | A look before each acknowledgement. | It adds a round trip to the store to every commit, and the store can still change just after it. |
+| An image and its original can both serve for one lease. | Every cold start waits out a lease. | Every power cut would cost 30 s. |

@@ -20,6 +20,8 @@ The code that foresaw refusals is gone.
 **Cost.** Of two writers that add different columns at once, one writes its files again. `tamp put` and Python do that by themselves, up to 100 times. A Go program hears *late*, where both commits used to succeed.
 A write with new columns makes one more call, and no longer reads its files twice. Other commits pay one comparison.
 
-**Still open.** Until the upgrade is finished, columns are declared before the commit. So are those of an import, and those that a program declares itself.
+**Still open.** Until the upgrade is finished, columns are declared before the commit. So are those that a program declares itself.
+
+**Imports.** They declared first too, so one that a writer overtook left its columns. Their first runs now carry the declaration (`TestAnImportThatIsRefusedAtTheLastMomentLeavesNoColumn`).
 
 **Tests.** `TestATableGetsACommitsColumnsOnlyWithItsFiles`, `TestARefusedCommitLeavesNoColumn`, `test_a_write_that_is_refused_at_the_last_moment_leaves_no_column`, and `test_a_write_whose_rival_adds_another_column_first_keeps_both`.

@@ -27,7 +27,7 @@ No live file was lost. [The checker's faults are mended](../review-of-the-checke
 | 403011360 | The checker's | It kept the time that a restore had first asked for, as in 302040448 and 302050248. |
 | 402046632, 403011728 | The checker's | It never recorded the last outage of a lone replica. |
 | 401180023 | The checker's | It wanted a lost marker of a member that had never had one. |
-| 402060725 | Not known | A job started late while both workers had just failed jobs. That fits [holding back](../workers-hold-back.md), and is not confirmed. |
+| 402060725 | Tamp's | [Workers in backoff never met a cold cell's runs in memory](a-cold-cell-starved-beside-a-backoff.md). |
 
 ## Fixes that are left to try
 

@@ -18,7 +18,8 @@ No fix can keep the promise that appends never conflict, since a scan reads only
 
 **What the first fix missed.** A blind append is a plain ingest. So an upsert that loaded the table before it, and committed after appends had become strict, still inserted the key again.
 Now the change to strict appends, by `tamp table alter` or `tamp upgrade defaults`, makes every load of an earlier version stale (`TestALoadFromBeforeAppendsBecameStrictIsStale`).
-To send blind appends as guarded ingests would not have covered those from before level 5. A blind append that is under way during the change can still commit after it, unguarded.
+To send blind appends as guarded ingests would not have covered those from before level 5.
+A blind append that was under way could still commit after the change. So the change now ends the table's ingests, and an append that read the table before it is a conflict (`TestNoBlindAppendCommitsOnceAppendsAreStrict`). Native writers hear *late* once.
 
 **Cost.** pyiceberg's concurrent appends conflict, and it does not retry. An engine that does retry puts the same rows on the new parent with no new scan, as on any Iceberg table.
 
