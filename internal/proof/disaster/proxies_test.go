@@ -133,6 +133,8 @@ func (r *rig) readBehind(p *proxy.Proxy, c *client.Client) {
 	snapshot.Close()
 	unknown, err := c.FindUnknown(ctx, listing.GetTable().GetId(), []string{listing.Runs[0].Files[0].Path})
 	r.wantAnswer("FindUnknown", err, len(unknown) == 0)
+	unknown, err = c.FindUnused(ctx, listing.GetTable().GetId(), []string{listing.Runs[0].Files[0].Path})
+	r.wantAnswer("FindUnused", err, len(unknown) == 0)
 	trace, err := c.TraceFile(ctx, listing.GetTable().GetSpec().GetName(), listing.Runs[0].Files[0].Path)
 	r.wantAnswer("TraceFile", err, trace != nil && len(trace.Merges) == 0)
 	handedOver, err := c.ListHandedOver(ctx)

@@ -221,7 +221,6 @@ func TestAnAdminOtherThanRootCannotTurnOffAStoreLeaseThatHasEnded(t *testing.T) 
 	admin := r.operator
 	admin.login = r.Admin.Args()
 	r.createTable("t")
-	r.awaitShipped()
 	r.store.down.Store(true)
 	admin.awaitEndOfStoreLease()
 	turnOff := []string{"config", "set", "--store-lease", "off", "--accept-data-loss", "--timeout", "3s"}
