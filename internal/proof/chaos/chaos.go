@@ -48,8 +48,8 @@ type run struct {
 	// These say whether an override, a reboot of all, or a store that lacked objects has been among the faults.
 	overridden, coldStarted, storeWasLost atomic.Bool
 	// mayBeUpgraded is set from the first try at finishing an upgrade that may succeed.
-	mayBeUpgraded atomic.Bool
-	workers, writers                      []*local.Process
+	mayBeUpgraded    atomic.Bool
+	workers, writers []*local.Process
 
 	// nodeEpisode is held while nodes are being broken or upgraded.
 	nodeEpisode sync.Mutex
