@@ -165,8 +165,10 @@ func (c *cursor) read() (more bool, err error) {
 			case block == nil || c.shared && c.ledger.Slice.Beyond(block.First):
 				return false, c.checkEnd()
 			case !c.shared || c.rows > 0 || !c.ledger.Slice.Below(block.First):
-				c.block, c.ahead = block, append(c.batch.Rows[:0], Entry{Row: Row{Older: true}})
-				c.ahead[0].Key = append(slices.Grow(c.batch.Bytes[:0], len(block.First)+keyPadding), block.First...)
+				first := append(slices.Grow(c.batch.Bytes[:0], len(block.First)+keyPadding), block.First...)
+				c.batch.used = max(c.batch.used, len(c.batch.Rows))
+				c.batch.Rows = append(c.batch.Rows[:0], Entry{Row: Row{Key: first, Older: true}})
+				c.block, c.ahead = block, c.batch.Rows
 				return true, c.begin()
 			}
 			c.leftInBlock = block.Rows

@@ -17,7 +17,7 @@ Real files also showed faults that Pebble's API could not mend:
 | Pebble's iterator and writer (67a2893) | The first row below. |
 | A loop of its own for sstables, over blocks | Not built. It would be a second copy of the merge rules, the drop counts and the checks. In the profile, calls through the interfaces are lost among the copies and the hashing. |
 | Own blocks behind the interfaces, and a cheaper shared loop | Chosen. |
-| Copying compressed blocks that overlap nothing | Not built. Files that overlap nothing are now moved without being read, and a copied block's rows would still have to be hashed. |
+| Copying compressed blocks that overlap nothing | Not built. Files that overlap nothing are now moved without being read, and a copied block's rows would still have to be hashed. It was [built later](copying-sstable-blocks.md). |
 
 ## What each change gave
 
