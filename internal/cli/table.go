@@ -50,6 +50,7 @@ type policyFlags struct {
 	TargetRuns     uint32       `placeholder:"RUNS" nonzero:"" help:"Merge a cell first, and slow its writers, while more runs than this wait for a slot. At first 100."`
 	FullRuns       *string      `enum:"merge,leave" placeholder:"merge|leave" help:"Whether runs of the full size merge with others, or only to free dead rows. At first merge."`
 	Planner        *string      `enum:"tamp,own" placeholder:"tamp|own" help:"Who plans the jobs: Tamp, or the engine's own planner. At first tamp."`
+	layoutFlags
 }
 
 func (f policyFlags) policy() *tampv1.Policy {
@@ -73,6 +74,7 @@ func (f policyFlags) policy() *tampv1.Policy {
 		PurgeMs:         uint64(f.PurgeWithin),
 		TargetRuns:      f.TargetRuns,
 		LeaveFullRuns:   leaveFullRuns,
+		Layout:          f.layout(),
 	}
 }
 

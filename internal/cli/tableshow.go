@@ -136,6 +136,9 @@ func printTable(out *console, t *tampv1.Table, settings *tampv1.Settings, asJSON
 	if policy.GetLeaveFullRuns() {
 		g.row("full-runs", "leave")
 	}
+	if layout := describeLayout(policy.GetLayout()); layout != "" {
+		g.row("layout", layout)
+	}
 	if policy.GetOwnPlanner() {
 		g.row("planner", "own")
 	}
