@@ -111,7 +111,8 @@ func (p *pass) cellOf(table columns.Ties, in *input, given Cell) (Cell, error) {
 		var cells []Cell
 		var misplaced error
 		isFirst := true
-		err := p.visit(in, t.leaf, func(v *column.Vector) {
+		// The rows between a group's least value and its greatest are in a cell if those two are.
+		err := p.visitExtremes(in, t.leaf, func(v *column.Vector) {
 			column.Fill(column.Resize(&cells, v.Len()), given)
 			if misplaced == nil {
 				misplaced = t.apply(cells, v)

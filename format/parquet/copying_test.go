@@ -361,3 +361,20 @@ func TestSeriesThatComeRoundAtEachTimeTakeLittleRoom(t *testing.T) {
 		t.Errorf("the rows differ, or take %d bytes", len(output))
 	}
 }
+
+func TestAFileWithNotesIsNotMergedInACellThatSomeOfItsRowsAreNotOf(t *testing.T) {
+	defer parquet.CopyEveryGroup()()
+	type timed struct {
+		K int64 `parquet:"k,timestamp(millisecond)"`
+	}
+	for last, fits := range map[int64]bool{59_999: true, 60_000: false} {
+		tb := newTable("k")
+		if err := tb.put(fileOf(t, timed{0}, timed{5}, timed{last})); err != nil {
+			t.Fatal(err)
+		}
+		tb.spec.FormatOptions = strings.Replace(tb.spec.FormatOptions, "{", `{"window_by":"k","window_seconds":60,`, 1)
+		if _, err := tb.tryMerge(tb.runs); (err == nil) != fits || !fits && !strings.Contains(err.Error(), "window 60") {
+			t.Errorf("with a row at %d ms: %v", last, err)
+		}
+	}
+}

@@ -111,6 +111,24 @@ func (in *input) isSortedBy(keys []*node) bool {
 	return slices.EqualFunc(in.groups[0].SortingColumns, keys, func(sorted footer.SortingColumn, leaf *node) bool { return int(sorted.ColumnIdx) == leaf.index })
 }
 
+// visitExtremes is visit, but gives only the least and the greatest value of each row group if it can trust the statistics
+// for those, as it can in a file with notes. The leaf is a top-level one of the file's own.
+func (p *pass) visitExtremes(in *input, leaf *node, each func(*column.Vector)) error {
+	var extremes column.Vector
+	for group := range in.groups {
+		statistics := &in.chunk(group, leaf).Statistics
+		for _, bound := range [][]byte{statistics.MinValue, statistics.MaxValue} {
+			value, ok := leaf.stored.ParseValue(bound)
+			if in.notes == nil || !ok || len(bound) == 0 || statistics.NullCount > 0 {
+				return p.visit(in, leaf, each)
+			}
+			extremes.Append(value)
+		}
+	}
+	each(&extremes)
+	return nil
+}
+
 // extentsOf returns where a row group's chunks and Bloom filters are, in the order of its checksum.
 func extentsOf(group *footer.RowGroup) (extents []column.Extent) {
 	for i := range group.Columns {

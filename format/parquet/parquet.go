@@ -7,7 +7,8 @@
 //   - It changes no value for any reader. Its outputs have the table's schema (target.go), and it refuses a file that was
 //     stored as it came and would then be read otherwise (asstored.go).
 //   - It loses and alters no row. It moves one column at a time (pass.go), and a digest that binds each row's values
-//     together is compared with each input's (digest.go). Some outputs are also read back (merge.go).
+//     together is compared with each input's (digest.go). Some outputs are also read back (merge.go). A row group
+//     that no other run reaches is copied, and checked by its checksum (copying.go).
 //   - It stays within the worker's memory budget, whatever the inputs' pages are like (memory.go).
 package parquet
 

@@ -69,7 +69,11 @@ var countName = regexp.MustCompile(`(?i)((^|[^a-z])(n|num|number.?of|total|file)
 
 // countsRows reports whether an entry gives the file's own count of rows, which would be false of a merged file.
 func (in *input) countsRows(key, value string) bool {
-	return value == strconv.FormatInt(in.rows, 10) && countName.MatchString(key)
+	rows := uint64(in.rows)
+	if in.isTrimmed {
+		rows = in.declared.GetRows()
+	}
+	return value == strconv.FormatUint(rows, 10) && countName.MatchString(key)
 }
 
 func groupElement(name string, repetition footer.FieldRepetitionType, children int) element {

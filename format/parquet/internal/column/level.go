@@ -32,7 +32,10 @@ func (p *Plan) chooseLevel() {
 	}
 	var pages, largest pageSource
 	for pages.open(sample.File, sample.Chunk); pages.more() && pages.readHeader() == nil; {
-		if h := &pages.header; h.UncompressedPageSize <= mostSampledBytes && h.CompressedPageSize > largest.header.CompressedPageSize {
+		// A dictionary says little of the other pages, and the C library's fastest level does far better on some than Go's.
+		_, encoding := pages.values()
+		h, hasValues := &pages.header, pages.header.Type != footer.DictionaryPage && !isCoded(encoding)
+		if hasValues && h.UncompressedPageSize <= mostSampledBytes && h.CompressedPageSize > largest.header.CompressedPageSize {
 			largest = pages
 		}
 	}

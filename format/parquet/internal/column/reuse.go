@@ -44,7 +44,7 @@ func (r *Reader) notePage(item int) {
 // Expect says that the next items are probably those of a stored page.
 func (w *Writer) Expect(page StoredPage) error {
 	usual := w.usualItems()
-	if w.encoding == footer.RLEDictionary || !w.plan.decided || page.codec != w.chunk.Metadata.Codec || page.items > 2*usual || page.size > 3*pageBytes {
+	if w.encoding == footer.RLEDictionary || !w.plan.decided || page.codec != w.chunk.Metadata.Codec || page.items > 2*max(usual, plainPageItems) || page.size > 3*pageBytes {
 		return nil
 	}
 	// A few items are not worth a page of their own. The next page will be in step.

@@ -161,7 +161,12 @@ func (w *Writer) Write(v *Vector) error {
 }
 
 // A page that follows an input's has room for that and some late rows, so that it ends where the input's did.
-func (w *Writer) itemsPerPage() int { return w.usualItems() * (1 + 2*One(w.expected != nil)) }
+func (w *Writer) itemsPerPage() int {
+	if w.expected != nil {
+		return w.expected.items + w.usualItems()
+	}
+	return w.usualItems()
+}
 
 // A higher level finds more repeats in a larger page.
 func (w *Writer) bytesPerPage() int {
