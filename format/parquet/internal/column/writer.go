@@ -352,13 +352,14 @@ func (w *Writer) store(header *footer.PageHeader, encoding footer.Encoding, page
 	}
 	var stored []byte
 	var err error
-	if header.Type == footer.DataPage {
+	switch {
+	case header.Type == footer.DataPage:
 		if stored, err = w.reuse(); stored == nil && err == nil {
 			stored, err = w.compressPage(&w.plan.habit, w.plan.Inputs.bytesPerItem()*float64(w.items))
 		}
-	} else if metadata.Codec == footer.Zstd {
+	case metadata.Codec == footer.Zstd:
 		stored = compressZstd(w.plan.dictionaryEncoders(), &w.packed, page)
-	} else {
+	default:
 		stored, err = compress(metadata.Codec, &w.packed, page)
 	}
 	if err != nil {
