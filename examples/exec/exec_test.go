@@ -23,6 +23,7 @@ import (
 	"github.com/quarrystone/tamp/internal/dev/local"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
+	"github.com/quarrystone/tamp/worker"
 )
 
 func TestMain(m *testing.M) {
@@ -99,6 +100,30 @@ func TestPythonMerger(t *testing.T) {
 		}
 	})
 
+	t.Run("reads the files of a pack", func(t *testing.T) {
+		r := rig{t, ctx, cluster.Client, store}
+		_, err := r.client.CreateTable(ctx, &tampv1.TableSpec{Name: "packed", Format: "lines", Packs: tampv1.Packs_PACKS_ON, Policy: &tampv1.Policy{FanIn: 2}})
+		r.check(err)
+		ingest, err := r.client.BeginIngest(ctx, "packed")
+		r.check(err)
+		defer ingest.Close()
+		var runs []*tampv1.Run
+		for _, key := range []string{"a", "b"} {
+			file, err := worker.NewTask(ingest.Lease.Lease, store, ingest).Upload(ctx, key, strings.NewReader(key+"\t1\n"), 4)
+			r.check(err)
+			file.Rows, file.MinKey, file.MaxKey = 1, []byte(key), []byte(key)
+			runs = append(runs, &tampv1.Run{Files: []*tampv1.File{file}})
+		}
+		_, err = ingest.Commit(ctx, runs...)
+		r.check(err)
+		if _, offset := client.Locate(runs[1].GetFiles()[0]); offset != 4 {
+			t.Fatalf("the files share no pack: %v", runs)
+		}
+		if got := r.read(r.onlyRun("packed")); got != "a\t1\nb\t1\n" {
+			t.Fatalf("the merged file holds %q", got)
+		}
+	})
+
 	t.Run("downsamples by its transform", func(t *testing.T) {
 		r := rig{t, ctx, cluster.Client, store}
 		table, err := r.client.CreateTable(ctx, &tampv1.TableSpec{Name: "old", Format: "lines"})
@@ -165,7 +190,7 @@ func (r rig) ingest(table string, lines []string) (path string) {
 func (r rig) onlyRun(table string) *tampv1.Run {
 	var runs []*tampv1.Run
 	r.until("one run is left", func() bool {
-		listing, err := r.client.List(r.ctx, &tampv1.ListFilesRequest{Table: table})
+		listing, err := r.client.List(r.ctx, &tampv1.ListFilesRequest{Table: table, ReadsPacks: true})
 		r.check(err)
 		runs = listing.GetRuns()
 		return len(runs) == 1

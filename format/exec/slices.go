@@ -22,6 +22,7 @@ type slicer struct {
 }
 
 func (slicer) HonoursCuts() {}
+func (slicer) ReadsPacks()  {}
 
 func (s slicer) Capabilities() []string {
 	names := []string{s.format + tampv1.SlicesCapability}
