@@ -161,8 +161,8 @@ func (c config) check() error {
 		return errors.New("--noisy needs an open cluster")
 	case c.crowd && (c.ages || c.python+c.linesMerger != ""):
 		return errors.New("--ageing, --python and --lines-merger need real files, and --crowd has none")
-	case c.packs && (c.crowd || c.lastRelease != "" || c.disasters > 0):
-		return errors.New("--packs cannot go with --crowd, --last-release or --disasters")
+	case c.packs && (c.crowd || c.lastRelease != ""):
+		return errors.New("--packs cannot go with --crowd or --last-release")
 	case c.movesStore && (c.crowd || c.noise != nil):
 		return errors.New("--move-store needs every file to be in the store, so it cannot go with --crowd or --noisy")
 	case c.grows && (c.nodes < 5 || c.replicas != 3):

@@ -15,7 +15,7 @@ import (
 func runDisasters(ctx context.Context, c config, stdout, stderr io.Writer) error {
 	fmt.Fprintf(stderr, "--seed %d, in %s\n", c.seed, c.dir)
 	disks := filepath.Join(c.dir, disksFolder)
-	checked, err := twins.Run(ctx, twins.Config{Dir: disks, Seed: c.seed, Rounds: c.disasters, Log: stderr})
+	checked, err := twins.Run(ctx, twins.Config{Dir: disks, Seed: c.seed, Rounds: c.disasters, Packs: c.packs, Log: stderr})
 	if err != nil {
 		return fmt.Errorf("%w; the data and the logs are in %s", err, disks)
 	}

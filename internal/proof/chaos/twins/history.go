@@ -44,7 +44,7 @@ func (r *run) begin(ctx context.Context, at site) (h *history, err error) {
 	if err := at.start(ctx); err != nil {
 		return nil, err
 	}
-	if h.client, err = client.New(client.Config{Addresses: at.Addresses(), FixedAddresses: true}); err != nil {
+	if h.client, err = client.New(client.Config{Addresses: at.Addresses(), FixedAddresses: true, ReadsPacks: h.Packs}); err != nil {
 		return nil, err
 	}
 	loading, cancel := context.WithCancel(ctx)
@@ -77,18 +77,15 @@ func (h *history) ingest(ctx context.Context, table string) error {
 	defer h.writing.RUnlock()
 	ctx, cancel := context.WithTimeout(ctx, ingestPatience)
 	defer cancel()
+	if h.Packs {
+		return h.flush(ctx, table)
+	}
 	ingest, err := h.client.BeginIngest(ctx, table)
 	if err != nil {
 		return err
 	}
 	defer ingest.Close()
-	w, err := format.NewRunWriter(ctx, worker.NewTask(ingest.Lease.Lease, h.store, ingest), sstable.Format)
-	if err != nil {
-		return err
-	}
-	defer w.Close()
-	key := h.ledger.newKey()
-	files, err := w.WriteRun([]format.Row{{Key: []byte(key), Value: []byte(h.String())}})
+	key, files, err := h.writeRow(ctx, ingest)
 	if err != nil {
 		return err
 	}
@@ -96,6 +93,17 @@ func (h *history) ingest(ctx context.Context, table string) error {
 		h.ledger.acknowledge(key, owedRow{h, time.Now(), files[0].GetPath(), ingest.GetStore()})
 	}
 	return err
+}
+
+func (h *history) writeRow(ctx context.Context, ingest *client.Ingest) (key string, _ []*tampv1.File, _ error) {
+	w, err := format.NewRunWriter(ctx, worker.NewTask(ingest.Lease.Lease, h.store, ingest), sstable.Format)
+	if err != nil {
+		return "", nil, err
+	}
+	defer w.Close()
+	key = h.ledger.newKey()
+	files, err := w.WriteRun([]format.Row{{Key: []byte(key), Value: []byte(h.String())}})
+	return key, files, err
 }
 
 // live lets the load run for a second or two, and crashes one member meanwhile.

@@ -36,6 +36,8 @@ type Config struct {
 	Seed uint64
 	// Each round has every kind of disaster once, in an order of its own.
 	Rounds int
+	// With Packs, each write is two ingests whose files share one.
+	Packs bool
 	// Log gets a line for each.
 	Log io.Writer
 }
@@ -100,6 +102,7 @@ func (r *run) prepare(ctx context.Context) (err error) {
 			r.tables = append(r.tables, name)
 			_, created := r.inUse.Client.CreateTable(ctx, &tampv1.TableSpec{
 				Name: name, Format: sstable.Format.Name(), MergeRule: tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, Policy: &tampv1.Policy{FanIn: 4, QuietMs: 500},
+				Packs: r.packs(),
 			})
 			err = errors.Join(err, created)
 		}
