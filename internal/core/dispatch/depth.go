@@ -27,6 +27,8 @@ const (
 	fastestRate, slowestRate = 1 << 16, 0.1
 	// A cell's writers may make up for this much time in which they did not ask.
 	catchUpTime = 200 * time.Millisecond
+	// Writers that were slowed within this time may still have ingests waiting.
+	savingUpTime = 10 * time.Second
 )
 
 // TargetRuns returns the target of a policy's cells. A cell must have room for a block that waits and one that fills.
@@ -63,13 +65,19 @@ func (d *Dispatcher) countIngested(c *cell, facts *catalog.Facts, target int) {
 	case facts.Full: // Merging it may need a kind of worker that there is none of, or be against the policy.
 	case c.deep == nil && c.waitingRuns < target:
 		c.waitingRuns++
-	// An idle worker starts a job within a second, so a cell that has been deep for less may only have had a burst.
-	case c.deep == nil || facts.Inherited || d.now-c.deep.since < unwantedAfter || !d.hasWorkers(c.table):
+	case c.deep == nil || facts.Inherited || d.mayBeBurst(c) || !d.hasWorkers(c.table):
 		d.changeDepth(c, 1, 1)
 	default:
 		d.changeDepth(c, 1, 0)
 		d.watch(c.of)
 	}
+}
+
+// mayBeBurst reports whether a cell has been deep for less than the second in which an idle worker starts a job. A table whose
+// writers have just been slowed has no such grace. They have saved up, and would flood a cell each time that a job had emptied it.
+func (d *Dispatcher) mayBeBurst(c *cell) bool {
+	w := d.watched.tables[c.of.ID()]
+	return d.now-c.deep.since < unwantedAfter && (w == nil || d.now-w.neededAt >= savingUpTime)
 }
 
 // countFound notes that a scan has met so many runs of a cell which no job holds.

@@ -232,3 +232,13 @@ func TestTheDeepCellOfABacklogIsDoneLongBeforeTheShallowOnes(t *testing.T) {
 		}
 	}
 }
+
+func TestWritersThatHaveWaitedDoNotFloodACellThatJobsHaveEmptied(t *testing.T) {
+	r := newRig(t, nil, "t")
+	r.withOneSlot(3*time.Second, func() { r.tryIngest(1, "t", 0, 2) })
+	r.drain()
+	r.withOneSlot(2*time.Second, func() { r.tryIngest(1, "t", 0, 40) })
+	if runs := r.runsIn(0); runs > 700 {
+		t.Errorf("the cell has %d runs", runs)
+	}
+}
