@@ -15,8 +15,8 @@ import (
 const step = 10 * time.Millisecond
 
 // tryIngest adds runs as a shard's leader would have it, and reports whether the writer was admitted.
-func (r *rig) tryIngest(writer uint64, table string, window int64, runs int) bool {
-	begin := beginIngest(table)
+func (r *rig) tryIngest(writer uint64, window int64, runs int) bool {
+	begin := beginIngest("t")
 	if begin.GetBeginIngest().Writer = writer; r.Admit(begin, 0) != nil {
 		return false
 	}
@@ -49,8 +49,8 @@ func (r *rig) withOneSlot(lasting time.Duration, write func()) {
 	}
 }
 
-func (r *rig) runsIn(window int64) (n int) {
-	for range r.catalog.Table("t").RunsIn(catalog.Cell{Window: window}) {
+func (r *rig) runsInWindow0() (n int) {
+	for range r.catalog.Table("t").RunsIn(catalog.Cell{}) {
 		n++
 	}
 	return n
@@ -61,18 +61,18 @@ func TestWritersThatOutrunTheWorkersAreSlowedToTheirSpeed(t *testing.T) {
 	admitted, deepest := 0, 0
 	r.withOneSlot(40*time.Second, func() {
 		for _, writer := range []uint64{1, 1, 1, 1, 2} {
-			if r.tryIngest(writer, "t", 0, 1) && r.now > 20*time.Second {
+			if r.tryIngest(writer, 0, 1) && r.now > 20*time.Second {
 				admitted++
 			}
 		}
-		if r.now%time.Second == 0 && !r.tryIngest(3, "t", int64(r.now), 1) {
+		if r.now%time.Second == 0 && !r.tryIngest(3, int64(r.now), 1) {
 			t.Fatalf("at %v, the writer of other cells was refused", r.now)
 		}
-		deepest = max(deepest, r.runsIn(0))
+		deepest = max(deepest, r.runsInWindow0())
 	})
 	// Unslowed, it would have 16,000. The first second is excused, and the job in the slot holds 100 more.
-	if deepest > 1100 || r.runsIn(0) > 600 {
-		t.Errorf("the cell had up to %d runs, and has %d", deepest, r.runsIn(0))
+	if deepest > 1100 || r.runsInWindow0() > 600 {
+		t.Errorf("the cell had up to %d runs, and has %d", deepest, r.runsInWindow0())
 	}
 	if admitted < 20*70 {
 		t.Errorf("in 20 s, the writers added %d runs", admitted)
@@ -84,7 +84,7 @@ func TestWritersThatOutrunTheWorkersAreSlowedToTheirSpeed(t *testing.T) {
 		t.Errorf("status has %v, %v and %v", &status, cells, held)
 	}
 	r.drain()
-	if r.pass(2 * writerMemory); !r.tryIngest(1, "t", 0, 1) || len(r.watched.tables)+len(r.watched.leases)+len(r.DeepCells()) > 0 {
+	if r.pass(2 * writerMemory); !r.tryIngest(1, 0, 1) || len(r.watched.tables)+len(r.watched.leases)+len(r.DeepCells()) > 0 {
 		t.Errorf("once the cell is merged, the leader still has %v", r.watched)
 	}
 }
@@ -98,24 +98,24 @@ func TestProgramsThatEachCommitOnceAreSlowedToo(t *testing.T) {
 			writer++
 			waiting = append(waiting, writer)
 		}
-		waiting = slices.DeleteFunc(waiting, func(w uint64) bool { return r.tryIngest(w, "t", 0, 1) })
+		waiting = slices.DeleteFunc(waiting, func(w uint64) bool { return r.tryIngest(w, 0, 1) })
 	})
-	if runs := r.runsIn(0); runs > 600 || writer < 30*70 {
+	if runs := r.runsInWindow0(); runs > 600 || writer < 30*70 {
 		t.Errorf("%d writers have left %d runs", writer, runs)
 	}
 }
 
 func TestAWriterThatHasMovedOnIsNotSlowedByItsOldCell(t *testing.T) {
 	r := newRig(t, nil, "t")
-	r.withOneSlot(10*time.Second, func() { r.tryIngest(1, "t", 0, 5) })
+	r.withOneSlot(10*time.Second, func() { r.tryIngest(1, 0, 5) })
 	var admitted int
 	r.withOneSlot(time.Second, func() {
-		if r.tryIngest(1, "t", int64(r.now), 1) {
+		if r.tryIngest(1, int64(r.now), 1) {
 			admitted++
 		}
 	})
-	if admitted < 80 || r.runsIn(0) <= DefaultTargetRuns {
-		t.Errorf("it began %d of 100 ingests, while the old cell has %d runs", admitted, r.runsIn(0))
+	if admitted < 80 || r.runsInWindow0() <= DefaultTargetRuns {
+		t.Errorf("it began %d of 100 ingests, while the old cell has %d runs", admitted, r.runsInWindow0())
 	}
 }
 
@@ -139,15 +139,15 @@ func TestRunsThatNoWorkerCouldMergeSlowNoWriter(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, nil, "t")
 			for ; r.now < 5*time.Second; r.pass(step) {
-				if meanwhile(r); !r.tryIngest(1, "t", 0, 5) {
+				if meanwhile(r); !r.tryIngest(1, 0, 5) {
 					t.Fatalf("the writer was refused at %v", r.now)
 				}
 			}
 			// Those runs do not stop a slower writer once the workers are back, either.
 			r.alterNow(&tampv1.AlterTableRequest{MergingPaused: new(false)})
 			r.withOneSlot(5*time.Second, func() {
-				if r.now%(10*step) == 0 && !r.tryIngest(1, "t", 0, 1) {
-					t.Fatalf("the writer was refused at %v, with %d runs", r.now, r.runsIn(0))
+				if r.now%(10*step) == 0 && !r.tryIngest(1, 0, 1) {
+					t.Fatalf("the writer was refused at %v, with %d runs", r.now, r.runsInWindow0())
 				}
 			})
 		})
@@ -161,12 +161,12 @@ func TestWritersTakeTurnsWhileTheWorkersAreBusyElsewhere(t *testing.T) {
 	for ; r.now < 20*time.Second; r.pass(step) {
 		r.HearWorkers([]*wire.WorkerKind{{Format: "f"}})
 		for _, writer := range []uint64{1, 1, 1, 1, 2, 3} {
-			if r.tryIngest(writer, "t", 0, 1) && r.now > 10*time.Second {
+			if r.tryIngest(writer, 0, 1) && r.now > 10*time.Second {
 				order = append(order, writer)
 			}
 		}
 	}
-	if runs := r.runsIn(0); runs > 1200 || len(order) < 9 {
+	if runs := r.runsInWindow0(); runs > 1200 || len(order) < 9 {
 		t.Fatalf("the cell has %d runs, and the last came from %v", runs, order)
 	}
 	for i := range len(order) - 2 {
@@ -206,10 +206,10 @@ func TestAboveTheBacklogLimitALiveWriterGoesOnBesideABackfill(t *testing.T) {
 	}
 	before, live, backfilled := r.runs(), 0, 0
 	r.withOneSlot(20*time.Second, func() {
-		if r.tryIngest(1, "t", int64(r.now), 10) {
+		if r.tryIngest(1, int64(r.now), 10) {
 			backfilled += 10
 		}
-		if r.tryIngest(2, "t", 0, 1) {
+		if r.tryIngest(2, 0, 1) {
 			live++
 		}
 	})
@@ -226,19 +226,19 @@ func TestTheDeepCellOfABacklogIsDoneLongBeforeTheShallowOnes(t *testing.T) {
 		}
 	}
 	r.pass(2 * time.Second)
-	for jobs := 0; r.runsIn(0) > 1; jobs++ {
+	for jobs := 0; r.runsInWindow0() > 1; jobs++ {
 		if r.merge(r.start()); jobs == 30 {
-			t.Fatalf("after %d jobs, the cell has %d runs", jobs, r.runsIn(0))
+			t.Fatalf("after %d jobs, the cell has %d runs", jobs, r.runsInWindow0())
 		}
 	}
 }
 
 func TestWritersThatHaveWaitedDoNotFloodACellThatJobsHaveEmptied(t *testing.T) {
 	r := newRig(t, nil, "t")
-	r.withOneSlot(3*time.Second, func() { r.tryIngest(1, "t", 0, 2) })
+	r.withOneSlot(3*time.Second, func() { r.tryIngest(1, 0, 2) })
 	r.drain()
-	r.withOneSlot(2*time.Second, func() { r.tryIngest(1, "t", 0, 40) })
-	if runs := r.runsIn(0); runs > 700 {
+	r.withOneSlot(2*time.Second, func() { r.tryIngest(1, 0, 40) })
+	if runs := r.runsInWindow0(); runs > 700 {
 		t.Errorf("the cell has %d runs", runs)
 	}
 }

@@ -44,7 +44,7 @@ func (d *Dispatcher) quietAtMs(t *table, c *cell) int64 {
 		return c.arrivedMs + quietMs
 	}
 	h := d.habitOf(t, c)
-	if h.pauses.note(c.arrivedMs, longestMs); h.usualGapMs > longestMs {
+	if h.note(c.arrivedMs, longestMs); h.usualGapMs > longestMs {
 		h.usualGapMs = 0 // The quiet time has been shortened.
 	}
 	atMs := c.arrivedMs + max(quietMs, gapsUntilQuiet*h.usualGapMs)
