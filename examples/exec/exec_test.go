@@ -13,6 +13,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -50,9 +51,11 @@ func (r rig) check(err error) {
 func TestPythonMerger(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
-	cluster, err := local.Start(ctx, local.Config{
-		Workers: 2, WorkerArgs: []string{"--format=lines", "--slots=2", "--exec=python3", "--exec=merge_lines.py", "--transforms", "--slices"},
-	})
+	// The program is run through tee, which keeps its jobs.
+	jobs := filepath.Join(t.TempDir(), "jobs")
+	cluster, err := local.Start(ctx, local.Config{Workers: 2, WorkerArgs: []string{
+		"--format=lines", "--slots=2", "--exec=sh", "--exec=-c", `--exec=tee -a "$0" | python3 merge_lines.py`, "--exec=" + jobs, "--transforms", "--slices",
+	}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -84,6 +87,31 @@ func TestPythonMerger(t *testing.T) {
 		run := r.onlyRun("good")
 		if got := r.read(run); got != strings.Join(sorted(want), "") || len(run.GetFiles()) < 2 {
 			t.Fatalf("the %d files hold\n%s\nwant\n%s", len(run.GetFiles()), got, sorted(want))
+		}
+	})
+
+	t.Run("does a large merge in slices", func(t *testing.T) {
+		r := rig{t, ctx, cluster.Client, store}
+		r.create("large", &tampv1.Policy{FanIn: 4, TargetFileBytes: 4000, FullRunBytes: 8000, QuietMs: 200})
+		want := map[string]string{}
+		for run := range 4 {
+			rows := map[string]string{}
+			for i := run; i < 2000; i += 3 {
+				key := fmt.Sprintf("key-%04d", i)
+				rows[key] = fmt.Sprintf("%s\t%d\n", key, run)
+			}
+			maps.Copy(want, rows)
+			r.ingest("large", sorted(rows))
+		}
+		if got := r.read(r.onlyRun("large")); got != strings.Join(sorted(want), "") {
+			t.Errorf("the files hold %d bytes of other rows", len(got))
+		}
+		given, err := os.ReadFile(jobs)
+		r.check(err)
+		for _, field := range []string{`"divide_into"`, `"before_key"`, `"shared"`} {
+			if !bytes.Contains(given, []byte(field)) {
+				t.Errorf("no job had %s", field)
+			}
 		}
 	})
 
