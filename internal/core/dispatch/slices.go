@@ -34,9 +34,9 @@ func (p *partPlanner) sliceCount(island *coretable.Island) int {
 		return 0
 	}
 	runs, target := runsOf(island), p.policy.GetTargetFileBytes()
-	// More slices keep more slots busy, but each ends with a short file. If files average under half the target
-	// size, they are rewritten again. In a newest-wins table, only the largest run's bytes are sure to be left.
-	forFleet := island.Bytes / target
+	// More slices keep more slots busy, but each opens a file of every run, and ends with a short file. If files average under
+	// half the target size, they are rewritten again. In a newest-wins table, only the largest run's bytes are sure to be left.
+	forFleet := island.Bytes / target / 2
 	if p.newestWins {
 		forFleet = min(forFleet, 2*runs[0].bytes/target)
 	}

@@ -89,7 +89,7 @@ func TestSlicesWriteALargeMergeOnce(t *testing.T) {
 
 func TestOneLargeCellHasASliceForEachIdleSlot(t *testing.T) {
 	t.Parallel()
-	e := newSlicingEngine(t, tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, 800, 20*rowBytes)
+	e := newSlicingEngine(t, tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, 1000, 20*rowBytes)
 	e.formatOf(e.table()).noteRoom(e.now, taker{name: "large", memoryBytes: 1 << 30, slots: 200})
 	e.SetTime(e.now + promptWait)
 	var running []*wire.Outcome
