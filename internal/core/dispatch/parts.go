@@ -121,6 +121,9 @@ func firstRoundFor(workers fleet, t *catalog.Table, c *choice, cuts bool) *wire.
 	if len(parts) == 0 {
 		parts = p.tidy(islands)
 	}
+	if cuts && !workers.maySlice && addLastingCuts(t, c, parts) {
+		return &wire.MergeRound{Parts: parts, Purge: c.purge, MayCut: cuts}
+	}
 	if isOnePack(parts, islands) && !p.sinks() {
 		return nil
 	}
@@ -156,7 +159,9 @@ func (d *Dispatcher) planNextRound() {
 			p.mayCut = false // A chore has started it, and knows nothing of the workers.
 		}
 		if !state.GetEnding() {
-			round.Parts = p.round(m.Islands(runs))
+			if round.Parts = p.round(m.Islands(runs)); state.GetMayCut() && !p.maySlice && !p.rewrites {
+				addLastingCutsIn(m.Table, m.Span().Cell, round.Parts)
+			}
 		}
 		if len(round.Parts) == 0 && p.sinks() && len(runs) > 0 && m.Table.Planned() {
 			d.noteSinking(d.table(m.Table), runs)
