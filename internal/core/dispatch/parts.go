@@ -121,9 +121,6 @@ func firstRoundFor(workers fleet, t *catalog.Table, c *choice, cuts bool) *wire.
 	if len(parts) == 0 {
 		parts = p.tidy(islands)
 	}
-	if cuts && !workers.maySlice && addLastingCuts(t, c, parts) {
-		return &wire.MergeRound{Parts: parts, Purge: c.purge, MayCut: cuts}
-	}
 	if isOnePack(parts, islands) && !p.sinks() {
 		return nil
 	}
@@ -159,9 +156,7 @@ func (d *Dispatcher) planNextRound() {
 			p.mayCut = false // A chore has started it, and knows nothing of the workers.
 		}
 		if !state.GetEnding() {
-			if round.Parts = p.round(m.Islands(runs)); state.GetMayCut() && !p.maySlice && !p.rewrites {
-				addLastingCutsIn(m.Table, m.Span().Cell, round.Parts)
-			}
+			round.Parts = p.round(m.Islands(runs))
 		}
 		if len(round.Parts) == 0 && p.sinks() && len(runs) > 0 && m.Table.Planned() {
 			d.noteSinking(d.table(m.Table), runs)
