@@ -414,7 +414,9 @@ type Part struct {
 	// From level 5. In a round, these divide a pack into several jobs, by rising key.
 	Slices []*PartSlice `protobuf:"bytes,5,rep,name=slices,proto3" json:"slices,omitempty"`
 	// In the record of one of those jobs, this takes their place.
-	Slice         *PartSlice `protobuf:"bytes,6,opt,name=slice,proto3" json:"slice,omitempty"`
+	Slice *PartSlice `protobuf:"bytes,6,opt,name=slice,proto3" json:"slice,omitempty"`
+	// From level 5, in place of all the above: the part is a lift of these files, by rising position. See catalog/lift.go.
+	Lifts         []*LiftedFiles `protobuf:"bytes,7,rep,name=lifts,proto3" json:"lifts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -491,6 +493,66 @@ func (x *Part) GetSlice() *PartSlice {
 	return nil
 }
 
+func (x *Part) GetLifts() []*LiftedFiles {
+	if x != nil {
+		return x.Lifts
+	}
+	return nil
+}
+
+// The first files of a run.
+type LiftedFiles struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Count         uint32                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LiftedFiles) Reset() {
+	*x = LiftedFiles{}
+	mi := &file_internal_wire_job_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LiftedFiles) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LiftedFiles) ProtoMessage() {}
+
+func (x *LiftedFiles) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_job_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LiftedFiles.ProtoReflect.Descriptor instead.
+func (*LiftedFiles) Descriptor() ([]byte, []int) {
+	return file_internal_wire_job_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LiftedFiles) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *LiftedFiles) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 // Shrinks a waiting job that keeps failing.
 type Narrow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -517,7 +579,7 @@ type Narrow struct {
 
 func (x *Narrow) Reset() {
 	*x = Narrow{}
-	mi := &file_internal_wire_job_proto_msgTypes[5]
+	mi := &file_internal_wire_job_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +591,7 @@ func (x *Narrow) String() string {
 func (*Narrow) ProtoMessage() {}
 
 func (x *Narrow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_job_proto_msgTypes[5]
+	mi := &file_internal_wire_job_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +604,7 @@ func (x *Narrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Narrow.ProtoReflect.Descriptor instead.
 func (*Narrow) Descriptor() ([]byte, []int) {
-	return file_internal_wire_job_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_job_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Narrow) GetJob() uint64 {
@@ -624,7 +686,7 @@ type SavedJob struct {
 
 func (x *SavedJob) Reset() {
 	*x = SavedJob{}
-	mi := &file_internal_wire_job_proto_msgTypes[6]
+	mi := &file_internal_wire_job_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +698,7 @@ func (x *SavedJob) String() string {
 func (*SavedJob) ProtoMessage() {}
 
 func (x *SavedJob) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_job_proto_msgTypes[6]
+	mi := &file_internal_wire_job_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +711,7 @@ func (x *SavedJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedJob.ProtoReflect.Descriptor instead.
 func (*SavedJob) Descriptor() ([]byte, []int) {
-	return file_internal_wire_job_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_job_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SavedJob) GetId() uint64 {
@@ -775,7 +837,7 @@ type SavedMerge struct {
 
 func (x *SavedMerge) Reset() {
 	*x = SavedMerge{}
-	mi := &file_internal_wire_job_proto_msgTypes[7]
+	mi := &file_internal_wire_job_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +849,7 @@ func (x *SavedMerge) String() string {
 func (*SavedMerge) ProtoMessage() {}
 
 func (x *SavedMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_job_proto_msgTypes[7]
+	mi := &file_internal_wire_job_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +862,7 @@ func (x *SavedMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedMerge.ProtoReflect.Descriptor instead.
 func (*SavedMerge) Descriptor() ([]byte, []int) {
-	return file_internal_wire_job_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_job_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SavedMerge) GetId() uint64 {
@@ -962,7 +1024,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_internal_wire_job_proto_msgTypes[8]
+	mi := &file_internal_wire_job_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -974,7 +1036,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_job_proto_msgTypes[8]
+	mi := &file_internal_wire_job_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -987,7 +1049,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_internal_wire_job_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_job_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Trouble) GetCounters() []uint64 {
@@ -1100,7 +1162,7 @@ type Blame struct {
 
 func (x *Blame) Reset() {
 	*x = Blame{}
-	mi := &file_internal_wire_job_proto_msgTypes[9]
+	mi := &file_internal_wire_job_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1174,7 @@ func (x *Blame) String() string {
 func (*Blame) ProtoMessage() {}
 
 func (x *Blame) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_job_proto_msgTypes[9]
+	mi := &file_internal_wire_job_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1187,7 @@ func (x *Blame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blame.ProtoReflect.Descriptor instead.
 func (*Blame) Descriptor() ([]byte, []int) {
-	return file_internal_wire_job_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_job_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Blame) GetPosition() uint64 {
@@ -1189,14 +1251,18 @@ const file_internal_wire_job_proto_rawDesc = "" +
 	"\x05purge\x18\x03 \x01(\bR\x05purge\x12\x17\n" +
 	"\amay_cut\x18\x04 \x01(\bR\x06mayCut\x120\n" +
 	"\arewrite\x18\x05 \x01(\x0e2\x16.tamp.wire.RewriteKindR\arewrite\x12\x1b\n" +
-	"\tmay_slice\x18\x06 \x01(\bR\bmaySlice\"\xc9\x01\n" +
+	"\tmay_slice\x18\x06 \x01(\bR\bmaySlice\"\xf7\x01\n" +
 	"\x04Part\x12\x17\n" +
 	"\amin_key\x18\x01 \x01(\fR\x06minKey\x12\x17\n" +
 	"\amax_key\x18\x02 \x01(\fR\x06maxKey\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x19\n" +
 	"\bcut_keys\x18\x04 \x03(\fR\acutKeys\x12,\n" +
 	"\x06slices\x18\x05 \x03(\v2\x14.tamp.wire.PartSliceR\x06slices\x12*\n" +
-	"\x05slice\x18\x06 \x01(\v2\x14.tamp.wire.PartSliceR\x05slice\"\xe2\x01\n" +
+	"\x05slice\x18\x06 \x01(\v2\x14.tamp.wire.PartSliceR\x05slice\x12,\n" +
+	"\x05lifts\x18\a \x03(\v2\x16.tamp.wire.LiftedFilesR\x05lifts\"?\n" +
+	"\vLiftedFiles\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"\xe2\x01\n" +
 	"\x06Narrow\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1e\n" +
 	"\n" +
@@ -1281,43 +1347,45 @@ func file_internal_wire_job_proto_rawDescGZIP() []byte {
 	return file_internal_wire_job_proto_rawDescData
 }
 
-var file_internal_wire_job_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_wire_job_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_wire_job_proto_goTypes = []any{
 	(*Claim)(nil),          // 0: tamp.wire.Claim
 	(*Grant)(nil),          // 1: tamp.wire.Grant
 	(*MergeStep)(nil),      // 2: tamp.wire.MergeStep
 	(*MergeRound)(nil),     // 3: tamp.wire.MergeRound
 	(*Part)(nil),           // 4: tamp.wire.Part
-	(*Narrow)(nil),         // 5: tamp.wire.Narrow
-	(*SavedJob)(nil),       // 6: tamp.wire.SavedJob
-	(*SavedMerge)(nil),     // 7: tamp.wire.SavedMerge
-	(*Trouble)(nil),        // 8: tamp.wire.Trouble
-	(*Blame)(nil),          // 9: tamp.wire.Blame
-	(*v1.PollRequest)(nil), // 10: tamp.v1.PollRequest
-	(RewriteKind)(0),       // 11: tamp.wire.RewriteKind
-	(*PartSlice)(nil),      // 12: tamp.wire.PartSlice
-	(*SlicedPack)(nil),     // 13: tamp.wire.SlicedPack
-	(v1.ReleaseCause)(0),   // 14: tamp.v1.ReleaseCause
+	(*LiftedFiles)(nil),    // 5: tamp.wire.LiftedFiles
+	(*Narrow)(nil),         // 6: tamp.wire.Narrow
+	(*SavedJob)(nil),       // 7: tamp.wire.SavedJob
+	(*SavedMerge)(nil),     // 8: tamp.wire.SavedMerge
+	(*Trouble)(nil),        // 9: tamp.wire.Trouble
+	(*Blame)(nil),          // 10: tamp.wire.Blame
+	(*v1.PollRequest)(nil), // 11: tamp.v1.PollRequest
+	(RewriteKind)(0),       // 12: tamp.wire.RewriteKind
+	(*PartSlice)(nil),      // 13: tamp.wire.PartSlice
+	(*SlicedPack)(nil),     // 14: tamp.wire.SlicedPack
+	(v1.ReleaseCause)(0),   // 15: tamp.v1.ReleaseCause
 }
 var file_internal_wire_job_proto_depIdxs = []int32{
-	10, // 0: tamp.wire.Claim.poll:type_name -> tamp.v1.PollRequest
+	11, // 0: tamp.wire.Claim.poll:type_name -> tamp.v1.PollRequest
 	3,  // 1: tamp.wire.Grant.round:type_name -> tamp.wire.MergeRound
 	3,  // 2: tamp.wire.MergeStep.round:type_name -> tamp.wire.MergeRound
 	4,  // 3: tamp.wire.MergeRound.parts:type_name -> tamp.wire.Part
-	11, // 4: tamp.wire.MergeRound.rewrite:type_name -> tamp.wire.RewriteKind
-	12, // 5: tamp.wire.Part.slices:type_name -> tamp.wire.PartSlice
-	12, // 6: tamp.wire.Part.slice:type_name -> tamp.wire.PartSlice
-	8,  // 7: tamp.wire.SavedJob.trouble:type_name -> tamp.wire.Trouble
-	4,  // 8: tamp.wire.SavedJob.part:type_name -> tamp.wire.Part
-	11, // 9: tamp.wire.SavedMerge.rewrite:type_name -> tamp.wire.RewriteKind
-	13, // 10: tamp.wire.SavedMerge.sliced:type_name -> tamp.wire.SlicedPack
-	14, // 11: tamp.wire.Trouble.cause:type_name -> tamp.v1.ReleaseCause
-	9,  // 12: tamp.wire.Trouble.blames:type_name -> tamp.wire.Blame
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	12, // 4: tamp.wire.MergeRound.rewrite:type_name -> tamp.wire.RewriteKind
+	13, // 5: tamp.wire.Part.slices:type_name -> tamp.wire.PartSlice
+	13, // 6: tamp.wire.Part.slice:type_name -> tamp.wire.PartSlice
+	5,  // 7: tamp.wire.Part.lifts:type_name -> tamp.wire.LiftedFiles
+	9,  // 8: tamp.wire.SavedJob.trouble:type_name -> tamp.wire.Trouble
+	4,  // 9: tamp.wire.SavedJob.part:type_name -> tamp.wire.Part
+	12, // 10: tamp.wire.SavedMerge.rewrite:type_name -> tamp.wire.RewriteKind
+	14, // 11: tamp.wire.SavedMerge.sliced:type_name -> tamp.wire.SlicedPack
+	15, // 12: tamp.wire.Trouble.cause:type_name -> tamp.v1.ReleaseCause
+	10, // 13: tamp.wire.Trouble.blames:type_name -> tamp.wire.Blame
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_job_proto_init() }
@@ -1333,7 +1401,7 @@ func file_internal_wire_job_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_job_proto_rawDesc), len(file_internal_wire_job_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -78,6 +78,9 @@ func (j *Job) Indivisible() bool {
 
 // output returns the place of the run that the job's outputs become, or join.
 func (j *Job) output(files int) Place {
+	if j.lifts() {
+		return j.spans[0].LastPlace()
+	}
 	if j.merge != nil && j.part.GetPosition() == 0 {
 		return j.merge.placeOfPack(j, files)
 	}

@@ -20,7 +20,7 @@ import (
 //     merge's rows for those keys, and its outputs may join any of the merge's runs: the oldest, unless that
 //     has no room. If the merge has the cell's oldest run, nothing is left for a tombstone to hide.
 //
-// A large pack may be done as several jobs, its slices: see slices.go.
+// A large pack may be done as several jobs, its slices: see slices.go. A third kind of part keeps late rows apart: see lift.go.
 //
 // A round's parts share no file, and one round ends before the next begins. At the end, each run that overlaps
 // nothing in the one before it joins that one, which changes the order of no key's rows. Every step leaves
@@ -194,6 +194,9 @@ func inOrder(a, b *wire.Part) bool {
 
 // addJobsOf makes the job or the slices of a round's part, and reports whether the part is sound.
 func (c *Catalog) addJobsOf(m *Merge, part *wire.Part, drafts []draft) bool {
+	if len(part.GetLifts()) > 0 && (c.Level() < wire.Level5 || !m.mayLift(part)) || len(m.jobs) > 0 && m.jobs[0].lifts() {
+		return false
+	}
 	if c.isSliced(part) {
 		return c.addSlicedPack(m, part, drafts)
 	}
@@ -214,7 +217,7 @@ func (c *Catalog) addPart(m *Merge, id JobID, part *wire.Part, drafts []draft) *
 func (m *Merge) newPart(id JobID, part *wire.Part, drafts []draft) *Job {
 	j := &Job{
 		ID: id, Table: m.Table, merge: m, part: part,
-		mayDropTombstones: m.saved.GetMayDropTombstones() && part.GetPosition() == 0,
+		mayDropTombstones: m.saved.GetMayDropTombstones() && part.GetPosition() == 0 && len(part.GetLifts()) == 0,
 	}
 	j.setInputs(filesOfPart(part, drafts))
 	for run := range runstore.Each(j.inputs) {
@@ -232,6 +235,9 @@ func (m *Merge) newPart(id JobID, part *wire.Part, drafts []draft) *Job {
 
 // filesOfPart packs the files that a part takes. It returns "" if a file straddles an end of the part's range.
 func filesOfPart(part *wire.Part, drafts []draft) string {
+	if len(part.GetLifts()) > 0 {
+		return filesOfLift(part.GetLifts(), drafts)
+	}
 	var packed []byte
 	minKey, maxKey := string(part.GetMinKey()), string(part.GetMaxKey())
 	for i := range drafts {

@@ -8,3 +8,6 @@ func (c *Catalog) BusyWorkers(yield func(string) bool) {
 		}
 	}
 }
+
+// JobCount returns how many jobs run or wait.
+func (c *Catalog) JobCount() int { return int(c.gauges.jobs) }

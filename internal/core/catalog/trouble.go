@@ -186,11 +186,11 @@ func PieceBytes(p *tampv1.Policy, partBytes uint64) uint64 {
 }
 
 // splitPart replaces a pack by two with half of its islands each. An island cannot be halved, so each of its
-// files is then rewritten in place, which shows whether one of them is at fault. So is each file of a slice.
+// files is then rewritten in place, which shows whether one of them is at fault. So is each file of a slice or a lift.
 func (c *Catalog) splitPart(j *Job) (pieces []*Job) {
 	islands := Islands(runsOf(j.inputs))
 	var parts []*wire.Part
-	if half := len(islands) / 2; half > 0 && j.Slice() == nil {
+	if half := len(islands) / 2; half > 0 && j.Slice() == nil && !j.lifts() {
 		parts = []*wire.Part{PackOf(islands[:half]), PackOf(islands[half:])}
 	} else {
 		for i := range islands {

@@ -27,6 +27,8 @@ type modelRun struct {
 	running []*wire.Outcome
 	// Every job that reads this file fails, until it is mended.
 	badPath string
+	// Keys rise with time, but for a few.
+	lateRows bool
 }
 
 // Ingests, deletes, drops, failures and changes of leader come in any order with the jobs of merges in parts.
@@ -62,7 +64,7 @@ func newModelRun(t *testing.T, seed uint64) *modelRun {
 	m := &modelRun{engine: newEngine(r), random: random}
 	m.ignoresCuts, m.countsNoTombstones = random.IntN(5) == 0, random.IntN(3) == 0
 	if seed%3 != 0 {
-		m.capabilities = []string{"f+slices"}
+		m.capabilities, m.lateRows = []string{"f+slices"}, seed%4 == 0
 	}
 	return m
 }
@@ -70,6 +72,12 @@ func newModelRun(t *testing.T, seed uint64) *modelRun {
 func (m *modelRun) step() {
 	random := m.random
 	switch n := random.IntN(100); {
+	case n < 25 && m.lateRows:
+		keys := keysFrom(10*m.ingests, 10, 1)
+		if random.IntN(3) == 0 {
+			keys = append(keys, random.IntN(10*m.ingests+1))
+		}
+		m.put(keys, false)
 	case n < 25:
 		keys := keysFrom(random.IntN(600), 1+random.IntN(oneOf(random, 3, 40)), oneOf(random, 1, 1, 7, 20))
 		m.put(keys, m.table().NewestWins() && random.IntN(4) == 0)

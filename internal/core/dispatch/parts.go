@@ -56,6 +56,8 @@ type partPlanner struct {
 	// A rewrite takes only the files that it wants: each in place, or else with its island.
 	rewrites, inPlace bool
 	newestWins        bool
+	// The part of the rows that a newest-wins merge is likely to keep. Only slices for idle slots go by it.
+	keptShare float64
 	fleet
 }
 
@@ -96,27 +98,43 @@ func isSmallJob(t *catalog.Table, c *choice) bool {
 
 // firstRound returns how a merge of the chosen runs begins, or nil if it is just one ordinary job.
 func firstRound(t *catalog.Table, c *choice, cuts bool) *wire.MergeRound {
-	return firstRoundFor(fleet{}, t, c, cuts)
+	if isSmallJob(t, c) {
+		return nil
+	}
+	p := firstPlanner(t, c, cuts)
+	return p.firstRound(t, c)
 }
 
 // firstRoundOf is firstRound for the worker that will have its first job.
 func (d *Dispatcher) firstRoundOf(c *choice, by taker) *wire.MergeRound {
-	if t := c.table.Table; !isSmallJob(t, c) {
-		return firstRoundFor(d.fleetFor(t, d.declaresSlices(by, t)), t, c, by.cuts)
-	}
-	return nil
-}
-
-func firstRoundFor(workers fleet, t *catalog.Table, c *choice, cuts bool) *wire.MergeRound {
+	t := c.table.Table
 	if isSmallJob(t, c) {
 		return nil
 	}
-	runs, p := plainRuns(c.inputs), firstPlanner(t, c, cuts)
-	p.fleet = workers
+	p := firstPlanner(t, c, by.cuts)
+	if p.fleet = d.fleetFor(t, d.declaresSlices(by, t)); p.idleSlots > 0 && p.newestWins {
+		p.keptShare = guessedKeptShare
+		if h := d.habitOf(c.table, c.cell); h.probed {
+			rows, pairs := pairsOf(c.inputs)
+			p.keptShare = max(0, 1-h.sameKey*pairs/max(1, rows))
+		}
+	}
+	return p.firstRound(t, c)
+}
+
+func (p *partPlanner) firstRound(t *catalog.Table, c *choice) *wire.MergeRound {
+	runs := plainRuns(c.inputs)
 	islands := catalog.Islands(runs)
 	var parts []*wire.Part
-	if len(runs) > 1 || c.purge {
+	keepsLateApart := p.maySlice && p.mayCut && mayKeepLateApart(t, c)
+	if keepsLateApart {
+		parts = p.lift(runs, islands)
+	}
+	if len(parts) == 0 && (len(runs) > 1 || c.purge) {
 		parts = p.round(islands)
+	}
+	if keepsLateApart {
+		cutOffLateRows(t, runs, parts)
 	}
 	if len(parts) == 0 {
 		parts = p.tidy(islands)
@@ -124,12 +142,12 @@ func firstRoundFor(workers fleet, t *catalog.Table, c *choice, cuts bool) *wire.
 	if isOnePack(parts, islands) && !p.sinks() {
 		return nil
 	}
-	return &wire.MergeRound{Parts: parts, Purge: c.purge, MayCut: cuts, MaySlice: workers.maySlice}
+	return &wire.MergeRound{Parts: parts, Purge: c.purge, MayCut: p.mayCut, MaySlice: p.maySlice}
 }
 
 // isOnePack reports whether some parts are just one job of all the islands.
 func isOnePack(parts []*wire.Part, islands []coretable.Island) bool {
-	return len(parts) == 1 && parts[0].GetPosition() == 0 && !hasSlices(parts) &&
+	return len(parts) == 1 && parts[0].GetPosition() == 0 && len(parts[0].GetSlices())+len(parts[0].GetCutKeys())+len(parts[0].GetLifts()) == 0 &&
 		string(parts[0].GetMinKey()) == islands[0].MinKey && string(parts[0].GetMaxKey()) == islands[len(islands)-1].MaxKey
 }
 
@@ -353,10 +371,13 @@ func (p *partPlanner) packs(islands []coretable.Island) (parts []*wire.Part) {
 			first = i + 1
 			continue
 		}
-		if p.jobsIn(bytes+island.Bytes, packedBytes+island.PackedBytes) > 1 {
+		sliced := p.sliceCount(island) > 0
+		if sliced || p.jobsIn(bytes+island.Bytes, packedBytes+island.PackedBytes) > 1 {
 			endBefore(i)
 		}
-		bytes, packedBytes = bytes+island.Bytes, packedBytes+island.PackedBytes
+		if bytes, packedBytes = bytes+island.Bytes, packedBytes+island.PackedBytes; sliced {
+			endBefore(i + 1)
+		}
 	}
 	endBefore(len(islands))
 	// If not all fit, those that free tombstones go first, so that purge after purge gets through them.

@@ -51,39 +51,24 @@ func (l *lifetimes) noteAttempt(now time.Duration, j *catalog.Job, end catalog.A
 	sum.bytes += float64(j.Bytes())
 }
 
+// speed returns the bytes that a slot merges in a second.
+func (l *lifetimes) speed() float64 {
+	switch {
+	case l.done.seconds > max(1, l.lost.seconds/8):
+		return l.done.bytes / l.done.seconds
+	case l.lost.seconds > 0:
+		return min(guessedBytesPerSecond, l.lost.bytes/l.lost.seconds) // The jobs that were lost were slower than this.
+	}
+	return guessedBytesPerSecond
+}
+
 // mostJobBytes returns the size of a job that its worker is likely to outlive, or 0 if any will do.
 func (l *lifetimes) mostJobBytes(now time.Duration) uint64 {
 	if l.fade(now); l.losses < 0.5 {
 		return 0
 	}
-	// Until jobs have ended, all that is known is that the lost ones were slower than this.
-	speed := min(guessedBytesPerSecond, l.lost.bytes/max(l.lost.seconds, 0.001))
-	if l.done.seconds > l.lost.seconds/8 {
-		speed = l.done.bytes / l.done.seconds
-	}
 	life := (l.done.seconds + l.lost.seconds + calmCredit.Seconds()) / l.losses
-	return uint64(min(speed*life*partOfLife, 1<<60)) + 1
-}
-
-// A fleet is what planning knows of the workers that a merge is for.
-type fleet struct {
-	maySlice bool
-	// These two are 0 if they set no size for slices.
-	slots        int
-	mostJobBytes uint64
-}
-
-func (d *Dispatcher) fleetFor(t *catalog.Table, maySlice bool) fleet {
-	if !maySlice {
-		return fleet{}
-	}
-	f := d.formatOf(t)
-	known := fleet{maySlice: true, mostJobBytes: f.mostJobBytes(d.now)}
-	if d.now >= f.behindUntil { // Otherwise jobs wait for slots, and smaller ones would only make more requests.
-		d.surveyRoom(&f.room)
-		known.slots = f.slots
-	}
-	return known
+	return uint64(min(l.speed()*life*partOfLife, 1<<60)) + 1
 }
 
 // shortening returns how a waiting job is divided that its workers would seldom outlive, or nil.

@@ -29,22 +29,27 @@ const (
 
 // sliceCount returns into how many slices an island should be divided, or 0 if it should not be.
 func (p *partPlanner) sliceCount(island *coretable.Island) int {
-	jobs := float64(island.Bytes) / float64(p.jobBytes())
-	if !p.maySlice || p.rewrites || len(island.Files) == 1 || jobs <= tolerance || island.PackedBytes > maxRunPackedBytes {
+	if !p.maySlice || p.rewrites || len(island.Files) == 1 || island.PackedBytes > maxRunPackedBytes {
 		return 0
 	}
-	runs, target := runsOf(island), p.policy.GetTargetFileBytes()
-	// More slices keep more slots busy, but each opens a file of every run, and ends with a short file. If files average under
-	// half the target size, they are rewritten again. In a newest-wins table, only the largest run's bytes are sure to be left.
-	forFleet := island.Bytes / target / 2
-	if p.newestWins {
-		forFleet = min(forFleet, 2*runs[0].bytes/target)
+	jobs, target := float64(island.Bytes)/float64(p.jobBytes()), p.policy.GetTargetFileBytes()
+	if jobs <= tolerance && (p.idleSlots == 0 || island.Bytes < idleJobs*p.idleJobBytes) {
+		return 0
 	}
-	wanted := max(uint64(math.Ceil(jobs)), min(uint64(p.slots), forFleet))
+	// More slices keep more slots busy, but each ends with a short file. If files average under half the target size,
+	// they are rewritten again. A newest-wins merge leaves at least its largest run's bytes.
+	runs, outputBytes := runsOf(island), island.Bytes
+	if p.newestWins {
+		outputBytes = min(outputBytes, max(2*runs[0].bytes, uint64(p.keptShare*float64(island.Bytes))))
+	}
+	wanted := min(uint64(p.idleSlots), outputBytes/target, island.Bytes/max(1, p.idleJobBytes))
+	if jobs > tolerance {
+		wanted = max(wanted, uint64(math.Ceil(jobs)))
+	}
 	// One swap lists all the outputs, in one run.
 	outputs := min(maxRunFiles, uint64(maxRunPackedBytes*len(island.Files)/island.PackedBytes))
 	most := min(catalog.MaxSlices/2, uint64(maxSlicedInputs/len(runs)), outputs-min(outputs, island.Bytes/target))
-	if float64(most*tolerance) < jobs {
+	if float64(most*tolerance) < jobs || min(wanted, most) < 2 {
 		return 0
 	}
 	return int(min(wanted, most))
@@ -118,10 +123,6 @@ func runsOf(island *coretable.Island) (runs []islandRun) {
 	}
 	slices.SortStableFunc(runs, func(a, b islandRun) int { return cmp.Compare(b.bytes, a.bytes) })
 	return runs
-}
-
-func hasSlices(parts []*wire.Part) bool {
-	return slices.ContainsFunc(parts, func(part *wire.Part) bool { return len(part.GetSlices()) > 0 })
 }
 
 // dividing returns how a slice is divided into pieces of some size, or nil if it cannot be.

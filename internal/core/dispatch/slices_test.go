@@ -91,6 +91,7 @@ func TestOneLargeCellHasASliceForEachIdleSlot(t *testing.T) {
 	t.Parallel()
 	e := newSlicingEngine(t, tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, 1000, 20*rowBytes)
 	e.formatOf(e.table()).noteRoom(e.now, taker{name: "large", memoryBytes: 1 << 30, slots: 200})
+	e.formatOf(e.table()).done = attemptSum{seconds: 1000, bytes: 1000 * 15 * rowBytes}
 	e.SetTime(e.now + promptWait)
 	var running []*wire.Outcome
 	for job := e.start(); job != nil; job = e.start() {

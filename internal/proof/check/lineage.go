@@ -230,11 +230,19 @@ func (p *replay) applyJob(l *lease) {
 	if l.isPart() {
 		p.verified("parts of merges")
 	}
+	lifted := false
 	if p.table.newestWins() && !l.replacement {
 		// A plain job takes whole runs. A part need take only what shares keys with it.
 		keys := totalOf(l.inputs).keyRange
 		matters := func(f *file) bool { return !l.isPart() || f.overlaps(keys) }
-		if f := p.survivor(cell, lowest, highest, func(f *file) bool { return f.place.exact && matters(f) }); f != nil {
+		between := func(f *file) bool {
+			inTheWay := f.place.exact && matters(f)
+			if inTheWay && l.mayLiftOver(f) {
+				inTheWay, lifted = false, true
+			}
+			return inTheWay
+		}
+		if f := p.survivor(cell, lowest, highest, between); f != nil {
 			p.violate(3, "inputs not adjacent", by(l.granted), "%v merged around %v", l.token, f)
 		}
 		if l.mayDropTombstones {
@@ -243,8 +251,11 @@ func (p *replay) applyJob(l *lease) {
 			}
 		}
 	}
-	if l.crossesFence {
-		lowest = highest // Its outputs stay above the fence.
+	if lifted {
+		p.verified("lifts")
+	}
+	if l.crossesFence || lifted {
+		lowest = highest // Its outputs stay above the fence, or above the files that it has passed.
 	}
 	for _, out := range l.result.files {
 		if out.highest > highest && !l.replacement {

@@ -43,3 +43,11 @@ func (l *lease) mayNeedCuts() bool {
 
 // highestInput returns the position of a job's newest input.
 func (l *lease) highestInput() uint64 { return l.inputRuns[len(l.inputRuns)-1].position }
+
+// mayLiftOver reports whether a part may leave out a file that lies among its inputs. It may if all of those that overlap the
+// file are newer, since its outputs can then go into its newest input's run.
+func (l *lease) mayLiftOver(f *file) bool {
+	return l.isPart() && !l.mayDropTombstones && f.place.position < l.highestInput() && !slices.ContainsFunc(l.inputRuns, func(r shownRun) bool {
+		return r.position <= f.place.position && slices.ContainsFunc(r.files, func(in *file) bool { return in.overlaps(f.keyRange) })
+	})
+}

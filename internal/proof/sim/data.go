@@ -15,6 +15,9 @@ type keyShape struct {
 	keys, span, maxRows int
 	// With rising keys, the stretch moves up as time passes, so that most runs overlap few others.
 	rising bool
+	// If this is set, each run has the next maxRows keys, and one run in so many also has a late row.
+	lateOneIn int
+	next      map[string]int // By table.
 }
 
 const longestQuiet = 1500 * ms
@@ -50,6 +53,9 @@ func (w *world) key() []byte { return []byte{byte(1 + w.IntN(w.plan.keyShape.key
 // rows returns the sorted rows of an ingested run.
 func (w *world) rows(random *rand.Rand, spec *tampv1.TableSpec) []*check.Row {
 	shape := w.plan.keyShape
+	if shape.lateOneIn > 0 {
+		return w.rowsOfTime(random, spec)
+	}
 	span := min(shape.span, shape.keys)
 	first := random.IntN(shape.keys - span + 1)
 	rows := make([]*check.Row, 2+random.IntN(shape.maxRows-1))
@@ -104,4 +110,19 @@ func (u *upload) fileEnd(rows []*check.Row) int {
 		n++
 	}
 	return n
+}
+
+// rowsOfTime returns rows whose keys follow those of the table's last run. Once the keys run out, they begin again.
+func (w *world) rowsOfTime(random *rand.Rand, spec *tampv1.TableSpec) (rows []*check.Row) {
+	shape := w.plan.keyShape
+	first := shape.next[spec.GetName()] % (shape.keys - shape.maxRows)
+	shape.next[spec.GetName()] += shape.maxRows
+	if first > 0 && random.IntN(shape.lateOneIn) == 0 {
+		deletes := random.IntN(3) == 0 && spec.GetMergeRule() == tampv1.MergeRule_MERGE_RULE_NEWEST_WINS
+		rows = append(rows, &check.Row{Key: []byte{byte(1 + random.IntN(first))}, Value: random.Uint64(), Tombstone: deletes})
+	}
+	for i := range shape.maxRows {
+		rows = append(rows, &check.Row{Key: []byte{byte(1 + first + i)}, Value: random.Uint64()})
+	}
+	return rows
 }

@@ -71,7 +71,7 @@ func TestSeeds(t *testing.T) {
 		"export confirmed", "a cold read", "a checkpoint shares a piece", "checked: readings by workers",
 		"checked: timely job starts", "checked: timely reassignments", "checked: timed commits", "checked: rows", "checked: deletes",
 		"checked: tokens from blocks", "block released", "checked: replacements of cells", "checked: conflicts",
-		"checked: parts of merges", "checked: moved files", "cuts honoured", "cuts ignored", "checked: settled cells", "checked: purges",
+		"checked: parts of merges", "checked: swaps of slices", "slice divided", "a slice skips a row", "checked: moved files", "cuts honoured", "cuts ignored", "checked: settled cells", "checked: purges",
 		"checked: timely job starts beside a failing table",
 		"the balancer moves a leader", "seat handed over", "seat recovered without a handover", "crash during a move", "member removed", "GROWTH_DONE",
 		"imported", "import retried", "second import of a path refused", "job submitted", "checked: deletes of released objects",
@@ -122,6 +122,20 @@ func TestNarrowConditions(t *testing.T) {
 			p.keyShape, p.writers, p.ingestGap = keyShape{keys: 100, span: 8, maxRows: 4}, 2, 200*ms
 			for _, table := range p.tables {
 				table.MergeRule, table.Policy = 0, &tampv1.Policy{FanIn: 20, QuietMs: 1500, PurgeMs: 1000, TargetFileBytes: 4 * rowBytes}
+			}
+		}},
+		{"slices beside faults and an operator", "checked: swaps of slices", func(p *plan) {
+			p.cutting, p.slicing, p.writers, p.ingestGap, p.faultsFor, p.calmFor = true, true, 2, 300*ms, 5*time.Second, 0
+			p.keyShape, p.losingOutputs = keyShape{keys: 200, span: 200, maxRows: 12}, p.genesis.ClusterId%4 == 0
+			for _, table := range p.tables {
+				table.Policy = &tampv1.Policy{FanIn: 4, QuietMs: 300, PurgeMs: 3000, TargetFileBytes: 4 * rowBytes, FullRunBytes: 12 * rowBytes}
+			}
+		}},
+		{"keys that rise with time, and a few late rows", "checked: lifts", func(p *plan) {
+			p.cutting, p.slicing, p.writers, p.ingestGap, p.faultsFor, p.calmFor = true, true, 1, 150*ms, 4*time.Second, 0
+			p.keyShape = keyShape{keys: 250, maxRows: 6, lateOneIn: 4, next: map[string]int{}}
+			for _, table := range p.tables {
+				table.Policy = &tampv1.Policy{FanIn: 3, QuietMs: 1500, TargetFileBytes: 12 * rowBytes}
 			}
 		}},
 		{"a table in which one partition keeps failing", "job of a failing partition", func(p *plan) {
