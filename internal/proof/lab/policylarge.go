@@ -2,6 +2,8 @@ package lab
 
 import (
 	"context"
+	"fmt"
+	"sync/atomic"
 	"time"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -12,7 +14,7 @@ import (
 
 // pausedTable makes a table whose cells each have ten overlapping runs of some size, with no key in common.
 func (p *play) pausedTable(ctx context.Context, cells int, runBytes uint64) (*playTable, error) {
-	t, err := p.newTable(ctx, "", &tampv1.Policy{QuietMs: shortQuiet})
+	t, err := p.newTable(ctx, fmt.Sprint("-", len(p.tables)), &tampv1.Policy{QuietMs: shortQuiet})
 	if err == nil {
 		err = t.alter(ctx, &tampv1.AlterTableRequest{MergingPaused: new(true)})
 	}
@@ -32,6 +34,7 @@ func (p *play) pausedTable(ctx context.Context, cells int, runBytes uint64) (*pl
 // drain resumes merging, and returns how long it was until the last commit.
 func (t *playTable) drain(ctx context.Context) (time.Duration, error) {
 	began := time.Now()
+	t.traffic.reset()
 	if err := t.alter(ctx, &tampv1.AlterTableRequest{MergingPaused: new(false)}); err != nil {
 		return 0, err
 	}
@@ -44,15 +47,21 @@ func (t *playTable) drain(ctx context.Context) (time.Duration, error) {
 // largeCell gives one cell of 100 GiB to idle slots that merge 50 MiB a second.
 func (p *play) largeCell(ctx context.Context) error {
 	const slots = 600
-	t, err := p.pausedTable(ctx, 1, 10<<30)
-	if err != nil {
-		return err
-	}
-	t.timeOfFullRun = 20 * time.Second
 	p.startWorkers(ctx, slots)
-	took, err := t.drain(ctx)
-	p.figures["busy_slots"] = ratio(t.busy.Load(), int64(took))
-	return err
+	// A small cell goes first, so that the leader has seen how fast shrunk files merge.
+	for _, runBytes := range []uint64{10 << 20, 10 << 30} {
+		t, err := p.pausedTable(ctx, 1, runBytes)
+		if err != nil {
+			return err
+		}
+		t.timeOfFullRun = 20 * time.Second
+		took, err := t.drain(ctx)
+		if err != nil {
+			return err
+		}
+		p.figures["busy_slots"] = ratio(t.busy.Load(), int64(took))
+	}
+	return nil
 }
 
 // preempted has six workers of one slot, half of which are replaced at each turn. Each cell would be one job of a turn and a half.
@@ -65,6 +74,7 @@ func (p *play) preempted(ctx context.Context, killed bool) error {
 	}
 	t.timeOfFullRun = p.policy.preemptEvery
 	ctx, p.stop = context.WithCancel(ctx)
+	var lostEarly, busyEarly atomic.Int64 // In the first two turns.
 	stops := make([]func(), workers)
 	start := func(i int) {
 		life, stop := context.WithCancel(ctx)
@@ -86,7 +96,11 @@ func (p *play) preempted(ctx context.Context, killed bool) error {
 		start(i)
 	}
 	p.workers.Go(func() {
-		for sleep(ctx, p.policy.preemptEvery) {
+		for turn := 0; sleep(ctx, p.policy.preemptEvery); turn++ {
+			if turn == 2 {
+				lostEarly.Store(t.lost.Load())
+				busyEarly.Store(t.busy.Load())
+			}
 			for _, i := range p.random.Perm(workers)[:workers/2] {
 				stops[i]()
 				start(i)
@@ -95,6 +109,8 @@ func (p *play) preempted(ctx context.Context, killed bool) error {
 	})
 	_, err = t.drain(ctx)
 	p.figures["slot_time_lost"] = ratio(t.lost.Load(), t.lost.Load()+t.busy.Load())
+	lost := t.lost.Load() - lostEarly.Load()
+	p.figures["slot_time_lost_later"] = ratio(lost, lost+t.busy.Load()-busyEarly.Load())
 	return err
 }
 
