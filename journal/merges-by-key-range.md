@@ -1,6 +1,7 @@
 # How can a large merge be divided without rewriting its files to cut them?
 
-**A design, not yet built.** Every figure below is arithmetic unless it says otherwise. The plan is to build *parts that share their inputs*, and to try *lasting cut keys* beside them as a change to the planner alone.
+By *slices*: jobs that share their inputs, and each merge one range of keys. Their outputs wait unlisted until one swap lists them all. A large merge now writes its rows 1.00 times, against 1.86.
+Lasting cut keys were tried too, and lost.
 
 ## The problem
 
@@ -10,58 +11,81 @@ The same cause makes two deletes rewrite a whole cell, and makes a job that is t
 
 A listed file must stay whole: readers apply no bounds. That rules out the usual answer, which is to list a file with a narrower range once part of it has been merged.
 
+**The limit** is to write each row once, and to read it once, plus one block or row group of each run at each dividing key.
+
 ## The options
 
-| | Parts share their inputs | Lasting cut keys |
+| | Slices | Lasting cut keys |
 | --- | --- | --- |
-| Idea | Each part reads one range of keys from the files that reach it. Its outputs wait unlisted, and one step swaps all the inputs for all the outputs. | Large outputs end at the keys where the files of the cell's oldest large run end, so later merges find them aligned. |
-| Ten runs that Tamp merged itself | Written once | Written once, if the cut keys were known when those runs were made |
-| Ten imported runs, or a backlog whose first tier runs all at once | Written once | Written twice, since no cut keys were known |
-| Two deletes at the ends of a cell | Two small parts | The file of deletes is cut first, which is cheap |
-| A job that is too long for a worker that is often stopped | Halved at no cost | Halved only down to the distance between cut keys |
-| Costs | A new state for a committed file, and twice the merge's bytes in the store until the swap | More and smaller files, so more requests. Keys that drift need new cuts. |
-| Stored format | Needs a level | None, if the cut keys are read from the oldest run |
+| Idea | Each job reads one range of keys from the files that reach it. One step swaps all the inputs for all the outputs. | Every pack ends an output where some files of its cell's largest run begin, so later merges find their runs aligned. |
+| Costs | A new state for a committed file, a level, and workers that can read a range | Many small files. Nothing is gained for runs that were imported, or written before the keys were known. |
 
-Only the first covers a backfill and a fleet of preemptible workers. If half the workers are stopped every 30 s, a job of T seconds loses about T/120 of its slot time.
-So a loss of 10% needs jobs of 12 s, which is a few hundred MB, whatever the size of the files.
+The commit "Try lasting cut keys" has the second, as 50 lines in the planner, and the next commit removes it. Its keys were half a job of the largest run apart, and no other spacing was tried.
 
-## Parts that share their inputs
+`tamp-lab bench policy --nodes 1 --seed 7` gave these counts, on real sstables with every row read back. Each is one run on a busy machine, with `--no-slices` for the first two designs.
+The last two streams ran before the rule of space was changed, which has since taken about 1 off the bytes of `live-flushes`, by cuts and by slices alike.
 
-A merge already holds its runs and goes in rounds. This adds a third kind of part beside the two in `catalog.Merge`.
+| Stream | Design | Bytes written for each ingested | Uploads | Reads | Runs at rest | Most runs |
+| --- | --- | --- | --- | --- | --- | --- |
+| `large-cell --shrink 512`: ten runs that were there first | Cuts | 1.86 | 2,362 | 2,252 | 1 | |
+| | Lasting cut keys | 1.86 | 2,298 | 2,248 | 1 | |
+| | **Slices**, for 600 idle slots | 1.00 | 1,066 | 10,204 | 1 | |
+| `live-flushes --shrink 256`: a thousand flushes of new keys | Cuts | 5.33 | 1,998 | 2,784 | 2 | |
+| | Lasting cut keys | 4.98 | 3,050 | 3,850 | 1 | |
+| | **Slices** | 4.24 | 944 | 5,707 | 2 | |
+| `overwrite-uniform --shrink 256`: 50 GiB, overwritten three times | Cuts | 5.74 | 16,836 | 21,359 | 1 | 50 |
+| | Lasting cut keys | 4.24 | 59,472 | 64,148 | 1 | 85 |
+| | **Slices** | 4.16 | 5,953 | 30,933 | 1 | 41 |
 
-1. **The round.** For an island that is too large for one job, the leader logs rising keys that divide it. Each *slice* is a job for the keys from one of them up to, but not including, the next. The first and last are open-ended, so the slices cover every key once.
-2. **The grant** has every file of the island that reaches the slice, and the slice's range. Only a worker that declares the capability gets one. If none has asked, the planner cuts as it does today.
-3. **The result** has outputs inside the range, and for each input that reaches beyond it, the rows and the digest that the worker found inside the range. The apply requires that those, plus the inputs that lie wholly inside, equal the outputs plus the drops.
-4. **The outputs are staged.** They are stored in the merge's record, and no listing has them. The token closes as committed. They survive the worker, a failover and a restart, as any replicated state does.
-5. **The swap** is applied with the island's last result. For each shared input, the rows and digests that its slices reported must add up to the file's record. The inputs then become garbage, and the staged files are listed, in one version.
+Lasting keys match slices in bytes only for a cell that is overwritten, and there they need ten times the uploads.
+Slices make more reads than cuts, and fewer uploads. S3 charges 12.5 times as much for an upload, so their requests cost 26 to 55% less, if each upload is one request.
 
-For example, a file has 1,000 rows, and two slices read it. The first reports 400 rows. The second skips a block by mistake, and reports 590 where it should report 600.
-Each result adds up by itself, so both are staged. The swap finds 990, lists nothing, and discards those two slices' outputs. They are merged again. If that fails twice, the file is rewritten in place by an ordinary job, which reads all of it and so can name it as damaged.
+Cutting stays for shards below level 5, for workers that take no slices, for deletions and downsampling, and as the way out when slices fail.
 
-Islands swap one by one, so a merge that is given up keeps the islands that were finished.
+## How slices work
 
-### Rules that keep it safe
+1. The leader logs a pack with rising keys that divide it. The first and last slices are open-ended, so each key is in exactly one.
+2. A slice's result has its outputs, and the rows and digests that it found in each input which reaches beyond it. These must add up by themselves.
+3. The outputs are *staged* in the merge's record, which is replicated state.
+4. With the last result, all the staged outputs and drops are checked against the whole inputs, by the function that checks an ordinary job. Then the swap happens, in one version.
 
-| Rule | What goes wrong without it |
+The catalog knows only where files begin. Where those keys are too far apart, a slice starts as a job that reads indexes and answers with keys. The same job divides a slice that proves too large, and the finished slices stay.
+
+### What the first design got wrong
+
+| The design said | What was built, and why |
 | --- | --- |
-| A staged file is *known*, as a live one is. | Its token is closed and no table lists it, so the sweep would take it for an orphan. |
-| Whatever ends a merge turns its staged files into garbage with no successor: a cancel, a drop, retention, a replacement, a removed input, a quarantine, an export, a restore. There is one function for that. | They would stay for ever, or be swapped in over a change. |
-| Backups, clones and exports name no staged file, and a recovery or a move discards them all. | A copy of the bucket may lack a staged file. The swap would then replace sound inputs by a missing output. |
-| An input's garbage record names the whole island's outputs as its successors, from the least of their tokens. | Today a record names one token. The collector would check one slice's outputs, and delete a file whose other rows are in a slice that the store has lost. |
-| A deletion that begins after the round does not count a staged file as rewritten, and it is not *erased* while one from before it exists. | The staged file has the deleted rows, and is listed later. |
-| All slices of a round have the terms of its start: whether tombstones may go, the rewrite, and the schema. If those change, the island starts again. | Two halves of one file would be merged by different rules. |
-| A shared input is read in part only if its format checks each block that is read. Otherwise each slice fetches all of it, and compares its checksum. | Damage would be passed on, since a file's checksum covers only the whole. |
-| An input with no digest is checked by its count of rows, as it is today. | |
+| A staged file is *known*, becomes garbage when its merge ends, and each of backups, clones, erasure and recovery needs a rule for it. | **A staged slice counts as an attempt that is still running,** and its token as open. Every one of those already has a rule for such a token. The design had also missed that a backup names files *by token*: a closed token would have had a backup keep outputs that it never listed. |
+| A deletion must wait for staged files before it is called erased. | No rule is needed. A staged row is also in a listed input, whose run the merge holds, so the deletion cannot even be done. |
+| Each shared file's shares are added up, and only the slices of a file that differs are merged again. | One total is exactly as strong as an ordinary job's check. On a mismatch the merge goes on by cuts, which read whole files and so find a damaged one. |
+| Garbage names its successors "from the least of their tokens". | It names them all. The guess was that the other slices' outputs would be checked as *heirs*, which have later tokens. The simulator refuted it in 7 of 300 seeds: an heir may pass on a reading from before the inputs were condemned. |
+| Slices solve two deletes at the ends of a cell. | They cover every key, so they would rewrite every file. The planner instead cuts a small file that bridges large ones, which needs no level. Two deletes now rewrite 2 of 14 files. |
+| Nothing | A last slice with no outputs must not swap while a move has fenced the store. Nor may the slices of a build that has since been blocked be listed. |
 
-### Where the dividing keys come from
+The checker found one more fault. A leader that had been paused for ten minutes concluded that no worker took slices, and discarded the finished ones. Its patience now counts only time in which it runs.
 
-The catalog knows only each file's first and last key. Where an island has many files, those are enough: choose the keys at which the bytes of the files that have begun reach each multiple of the part size.
-Where a few files span everything, nothing is known, and guessed keys are far from even. The island's first job then reads only those files' indexes, and returns keys in place of outputs. A wrong key costs balance, and never a row.
+[Late rows](late-rows.md) needed something else again.
 
-### What it reads
+## How large a slice is
 
-Each dividing key falls inside one block or row group of each run. With ten runs and parts of 256 MiB, that is 0.1% more for sstables with blocks of 32 KiB, and 16% more for row groups of 4 MiB that are read whole.
-Fetching whole files would read six times the bytes at that part size, so reading by range is part of the design, and not a later gain.
+| Aim | Rule | Result |
+| --- | --- | --- |
+| Few requests | The full size | Ten runs of Parquet write 1.01 times their bytes, against 1.78. |
+| One cell keeps idle slots busy | 3 s of work, if most slots are idle | 100 GiB on 600 slots of 50 MiB/s drains in 11 s, on 238 slots at a time. By cuts it takes 36 s. |
+| Workers that are stopped lose little | 5% of a slot's observed life | See below. |
+
+The limit for that cell is 3.4 s. What stands in the way is that each slice must fill a file: if files average under half the target size, they are rewritten again. A newest-wins cell that has shown nothing is taken to keep half its rows, which allows 400 slices. They are also uneven.
+The leader knows only of workers that have asked it for a job in the last ten minutes.
+
+A first rule sliced down to one file whenever no job waited. It made 14,035 reads for a thousand flushes, so the rule now also needs idle slots and a merge that would take 9 s.
+
+If slots are stopped once in L seconds, a job of T seconds loses about T/2L of its time. The leader estimates L from the attempts that were lost lately, and divides any waiting job that is too long.
+
+## What is left
+
+- A slice reads whole row groups. If each input is one row group, every slice fetches all of it, and dividing does not help a worker with a small disk. The merge then falls back to cuts. With ten such files and a disk for six, it took 41 attempts and fetched ten times their bytes, since the size that fits is forgotten with each merge.
+- Deletions and downsampling in newest-wins tables are still cut.
+- After a recovery or a move, staged outputs stay in the store as a dead worker's uploads do, until an operator removes those.
 
 ## Copying blocks
 
@@ -71,10 +95,3 @@ This is independent of the above, and needs no change to the catalog unless a di
 - **Digests are sums, so the copied part of an input has the file's digest less that of its decoded blocks.** That holds only if all its copied blocks go to one output. So end outputs between inputs where possible, and otherwise decode the shorter side to hash it.
 - **A digest that is carried over proves nothing,** so the blocks that were copied or decoded must match the input's index in number, order and checksum, and the output's index is compared with them.
 - **Expect little for Parquet with scattered late rows.** With one late row in 10,000, a block of 2,000 rows is touched 18% of the time, but a page of 60,000 rows nearly always. The choices there are smaller pages, which compress worse, or leaving the late rows as a small second run, which every read must open. Measure both as trade-offs.
-
-## The order of work
-
-1. The staged state, the swap and the collector's successors, in the catalog's model test and the simulator, with a planted bug for each rule above.
-2. Slices in the merge loop, for sstables and Parquet, and in the protocol of `--exec`.
-3. The planner: sizes by the fleet's scratch disks and lifetimes, and purges by slices.
-4. Lasting cut keys as a trial. `tamp-lab bench metrics` compares the two by bytes written, requests and runs at rest.

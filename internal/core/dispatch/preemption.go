@@ -13,8 +13,8 @@ import (
 // See journal/merges-by-key-range.md.
 
 const (
-	// A job should take this part of a slot's life. One may take twice that, and it then loses 8% of its time.
-	partOfLife = 0.08
+	// A job should take this part of a slot's life. One may take twice that, and it then loses 5% of its time.
+	partOfLife = 0.05
 	// The attempts that have ended count for less as they age, by a factor of e in this time.
 	lifeMemory = 10 * time.Minute
 	// A slot's life is worked out as if so much more work had been done, so that a single crash shrinks no job by much.
