@@ -74,7 +74,7 @@ func (p *partPlanner) lift(runs []catalog.Run, islands []coretable.Island) []*wi
 // cutOffLateRows gives a cut key to the pack that has both late rows and others, if there is one.
 func cutOffLateRows(t *catalog.Table, runs []catalog.Run, parts []*wire.Part) {
 	var before catalog.Run
-	if len(parts) == 0 || !t.Try(func() { before = t.Around(runs[0].Place.Span(), 1, nil)[0] }) || before.Position == runs[0].Position {
+	if len(parts) == 0 || !t.Try(func() { before = t.Around(runs[0].Span(), 1, nil)[0] }) || before.Position == runs[0].Position {
 		return
 	}
 	older := lastKey(&before)

@@ -84,7 +84,7 @@ func (p *play) preempted(ctx context.Context, killed bool) error {
 			return
 		}
 		if killed {
-			stops[i] = func() { c.Close() }
+			stops[i] = func() { _ = c.Close() }
 		}
 		p.workers.Go(func() {
 			defer stop()
