@@ -59,7 +59,8 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Backing off by table](backing-off-by-table.md) | How are failing tables kept from delaying sound ones? |
 | [An uneven fleet, and who is believed](an-uneven-fleet.md) | What becomes of a job that is too large for its workers, and when is a run called bad? |
 | [Workers hold back](workers-hold-back.md) | What stops a failing worker from taking every job? |
-| [Merges by key range](merges-by-key-range.md) | How can a large merge be divided without rewriting its files to cut them? A design. |
+| [Merges by key range](merges-by-key-range.md) | How can a large merge be divided without rewriting its files to cut them? |
+| [Late rows](late-rows.md) | How are a few late rows kept from having a whole cell rewritten? |
 
 ## Replication
 
