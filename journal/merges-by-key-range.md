@@ -81,6 +81,17 @@ A first rule sliced down to one file whenever no job waited. It made 14,035 read
 
 If slots are stopped once in L seconds, a job of T seconds loses about T/2L of its time. The leader estimates L from the attempts that were lost lately, and divides any waiting job that is too long.
 
+The streams `preempted` and `preempted-killed` stop three of six workers every 30 s, while they drain 24 cells that would each be one job of 45 s. The merges are real but shrunk, and each then waits in proportion to its bytes.
+
+| Design | Runs | Slot time lost | The same after the first 90 s | Drained in |
+| --- | --- | --- | --- | --- |
+| Cuts, after three to five lost attempts | 2 | 37%, 37% | Not measured | 380 and 444 s |
+| Slices of 8% of a life | 4 | 11 to 15% | 8 and 9%, in the two runs that measured it | 210 to 236 s |
+| **Slices of 5% of a life** | 4 | 13 to 17% | 6 to 9% | 220 to 229 s |
+
+The limit is 180 s with nothing lost. The aim of 10% is met only once the leader has learned. The first jobs start before any worker has been stopped, and the three that are lost at 30 s are 7% of the whole trial by themselves.
+Avoiding that would mean slicing every long job on every fleet, which costs requests where nothing is ever stopped. The two sizes cannot be told apart in so few runs.
+
 ## What is left
 
 - A slice reads whole row groups. If each input is one row group, every slice fetches all of it, and dividing does not help a worker with a small disk. The merge then falls back to cuts. With ten such files and a disk for six, it took 41 attempts and fetched ten times their bytes, since the size that fits is forgotten with each merge.
