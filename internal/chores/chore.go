@@ -53,6 +53,18 @@ type Runner struct {
 	Env   Env
 	Shard Shard
 	Log   *slog.Logger
+	// Beat, unless it is 0, has every rest of two beats or more end at a multiple of it. A node's hundreds of chores
+	// then wake it together, with its tick, and not each by itself.
+	Beat time.Duration
+}
+
+// onBeat moves the end of a rest to the nearest beat.
+func (r Runner) onBeat(rest time.Duration) time.Duration {
+	if r.Beat == 0 || rest < 2*r.Beat {
+		return rest
+	}
+	now := r.Env.Now()
+	return now.Add(rest).Round(r.Beat).Sub(now.Round(0))
 }
 
 // RepeatAll repeats each chore on a goroutine of its own, until ctx ends.
@@ -83,7 +95,7 @@ func (r Runner) Repeat(ctx context.Context, chore Chore) {
 				r.Log.Warn("a chore is waiting, and will be tried again", "chore", chore.Name, "error", err)
 			}
 		}
-		if !r.Env.Sleep(ctx, rest) {
+		if !r.Env.Sleep(ctx, r.onBeat(rest)) {
 			return
 		}
 	}

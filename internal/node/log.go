@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/replica"
+	"github.com/quarrystone/tamp/internal/core/timing"
 	"github.com/quarrystone/tamp/internal/node/logstore"
 	"github.com/quarrystone/tamp/internal/wire"
 )
@@ -31,6 +32,9 @@ type logHost struct {
 
 	mu     sync.Mutex
 	queued []logstore.Write
+	// held runs while queued is waiting for other members' entries, which holding says.
+	held    *time.Timer
+	holding bool
 
 	// writingSince is the node's time when the write under way began, or 0.
 	writingSince atomic.Int64
@@ -40,6 +44,7 @@ type logHost struct {
 
 // runReplicas reads the log, starts the shards, and then writes the log until the node stops.
 func (h *logHost) runReplicas(identity *wire.Identity) {
+	h.held = time.NewTimer(timing.SyncPatience)
 	boots, err := h.open(identity)
 	if err != nil {
 		h.node.fail(fmt.Errorf("this node cannot start: %w", err))
@@ -105,12 +110,18 @@ func (h *logHost) add(w logstore.Write) {
 	h.queued = append(h.queued, w)
 }
 
-// flush has what is queued written, after any write that is under way.
+// flush has what is queued written, after any write that is under way. Under a steady load, the entries that the other
+// leaders have cut at the same moment are about to arrive. The write then waits for those, so that all share one sync.
 func (h *logHost) flush() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if len(h.queued) > 0 {
+	switch {
+	case len(h.queued) == 0:
+	case !h.member.door.patient.Load() || h.member.appends.isComplete(h.node.now()):
 		signal(h.wake)
+	case !h.holding:
+		h.holding = true
+		h.held.Reset(timing.SyncPatience)
 	}
 }
 
@@ -120,7 +131,8 @@ func (h *logHost) run() {
 	var writes []logstore.Write
 	writeQueued := func() error {
 		h.mu.Lock()
-		writes, h.queued = h.queued, writes[:0]
+		writes, h.queued, h.holding = h.queued, writes[:0], false
+		h.held.Stop()
 		h.mu.Unlock()
 		defer clear(writes)
 		return h.write(writes)
@@ -133,6 +145,8 @@ func (h *logHost) run() {
 		case <-tidy.C:
 			err = h.timed(h.tidy)
 		case <-h.wake:
+			err = h.timed(writeQueued)
+		case <-h.held.C:
 			err = h.timed(writeQueued)
 		case shard := <-h.forgets:
 			// The replica's last write may still be queued.

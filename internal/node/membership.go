@@ -194,7 +194,7 @@ func (n *Node) start(identity *wire.Identity) {
 		StoredLevel: n.folder.Level, RaiseLevel: n.raiseFolder, Hints: n.cfg.Join,
 	})
 	m.log = &logHost{node: n, member: m, wake: make(chan struct{}, 1), forgets: make(chan uint32), forgotten: make(chan struct{}, 1)}
-	m.flusher, m.door = newFlusher(m), newDoorHost(m)
+	m.flusher, m.door = newFlusher(m), newDoorHost(m, &n.gathering)
 	m.balancer = newBalancerHost(n, m)
 	m.door.tickedAt.Store(int64(n.now()))
 	hosts := make([]*shardHost, genesis.Shards)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/core/replica"
 	"github.com/quarrystone/tamp/internal/node/transport"
 	"github.com/quarrystone/tamp/internal/wire"
 )
@@ -37,7 +38,21 @@ func (r receiver) Deliver(from uint64, parcel *wire.Parcel) {
 			m.balancer.deliver(b, from, load)
 		}
 	})
+	if !m.door.patient.Load() {
+		return
+	}
+	if slices.ContainsFunc(parcel.ShardMessages, hasEntries) {
+		m.appends.hear(from, r.now())
+	}
+	if slices.ContainsFunc(parcel.Forwards, hasCommands) {
+		m.forwards.hear(from, r.now())
+		m.flusher.mailbox.wake()
+	}
 }
+
+func hasEntries(m *wire.ShardMessage) bool { return replica.IsAppend(m.Message) }
+
+func hasCommands(f *wire.Forward) bool { return len(f.Ids) > 0 }
 
 func (n *Node) peerLost(peer uint64) {
 	m := n.member.Load()

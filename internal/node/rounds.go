@@ -21,6 +21,7 @@ func (n *Node) runMachines(m *member) {
 	for range min(max(runtime.NumCPU(), minLoops), maxLoops) {
 		loops.Go(func() { m.scheduler.loop(n.ctx.Done()) })
 	}
+	loops.Go(func() { n.gather(m.door) })
 	// The machines tick together, so an idle node wakes once for them all, and their heartbeats share a frame.
 	untilTick := func() time.Duration { return replica.TickInterval - n.now()%replica.TickInterval }
 	timer := time.NewTimer(untilTick())
@@ -58,6 +59,8 @@ type flusher struct {
 	mailbox *mailbox
 	alarm   alarm
 	pacer   pace.Pacer
+	// hasCut says that its last turn let the leaders cut. Their turns come before its next.
+	hasCut bool
 }
 
 func newFlusher(m *member) *flusher {
@@ -70,6 +73,10 @@ func (*flusher) tick(time.Duration) {}
 
 func (f *flusher) advance(now time.Duration) bool {
 	m := f.member
+	if f.hasCut {
+		f.hasCut = false
+		m.appends.hear(m.id, now)
+	}
 	m.flush()
 	var waiting, inFlight int
 	for _, h := range m.hosted() {
@@ -81,9 +88,9 @@ func (f *flusher) advance(now time.Duration) bool {
 		f.alarm.set(f.mailbox, now, lateAt)
 		return false
 	}
-	due, wakeAt := f.pacer.Cut(now, waiting, inFlight, m.door.patient.Load())
+	due, wakeAt := f.pacer.Cut(now, waiting, inFlight, m.door.patient.Load() && !m.forwards.isComplete(now))
 	f.alarm.set(f.mailbox, now, wakeAt)
-	if due {
+	if f.hasCut = due; due {
 		m.scheduler.together(m.allowCuts)
 	}
 	return false

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"runtime"
 	"sync"
 	"time"
 
@@ -14,8 +15,8 @@ const (
 	helpAfter = 200 * time.Microsecond
 	// A loop that has had no rest for this long asks for all processors. On one, Go would notice the network only every 10 ms.
 	hurryAfter = 15 * time.Millisecond
-	// So does one machine that has had work of its own for this long, such as the scan of a large table. Unlike a
-	// long round, that goes on.
+	// So does one machine that has had work of its own for this long, such as the scan of a large table, if the process
+	// has only one. Unlike a long round, that goes on.
 	hurryForOneAfter = 3 * time.Millisecond
 )
 
@@ -197,7 +198,7 @@ func (s *scheduler) loop(stop <-chan struct{}) {
 		if len(s.queue) > 0 {
 			m := s.queue[0]
 			now = s.turn(now)
-			if now-busySince > hurryAfter || m.worked > hurryForOneAfter {
+			if now-busySince > hurryAfter || m.worked > hurryForOneAfter && runtime.GOMAXPROCS(0) == 1 {
 				busySince, m.worked = now, 0
 				s.hurry()
 			}

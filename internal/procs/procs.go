@@ -37,8 +37,10 @@ func FitWorker(tasks int) (stop func()) {
 
 // FitCoordinator steers GOMAXPROCS for a process that runs on one or two processors while those are enough, and
 // otherwise on all. At 500 jobs a second, that saves a seventh to nearly a half of its CPU: see journal/rounds.md.
-func FitCoordinator() (stop func()) {
-	return fit(governor{least: 1, most: coordinatorFew, comfortable: 0.7, crowded: 0.85, hurry: hurry})
+func FitCoordinator() (stop func()) { return fit(coordinatorsGovernor()) }
+
+func coordinatorsGovernor() governor {
+	return governor{least: 1, most: coordinatorFew, comfortable: 0.7, crowded: 0.85, alone: 0.3, hurry: hurry}
 }
 
 const coordinatorFew = 2
@@ -108,6 +110,9 @@ type governor struct {
 	comfortable float64
 	// A process that keeps more than this share of its processors busy for one look gets them all back.
 	crowded float64
+	// A process that keeps more cores than this busy has at least two processors, unless it is 0. A node's work comes in
+	// beats, so on one it would be crowded every few seconds, and take all of them each time: see journal/beats.md.
+	alone float64
 	// hurry, unless nil, asks for all processors at once.
 	hurry <-chan struct{}
 	// The looks since the last decision, and the sum of the cores that were busy in them.
@@ -119,6 +124,9 @@ type governor struct {
 func (g *governor) next(have int, busy float64) int {
 	g.looks, g.busy = g.looks+1, g.busy+busy
 	want := max(g.least, int(math.Ceil(g.busy/calmLooks/g.comfortable)))
+	if g.alone > 0 && g.busy/calmLooks > g.alone {
+		want = max(want, 2)
+	}
 	switch {
 	case busy > g.crowded*float64(have):
 		want = all

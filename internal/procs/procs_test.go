@@ -71,3 +71,15 @@ func TestACoordinatorKeepsOneProcessorUntilItIsHurried(t *testing.T) {
 		}
 	})
 }
+
+func TestOneProcessorIsOnlyForANearlyIdleCoordinator(t *testing.T) {
+	for busy, want := range map[float64]int{0.1: 1, 0.5: 2, 1.3: 2, 1.5: all} {
+		g, got := coordinatorsGovernor(), 0
+		for range calmLooks {
+			got = g.next(16, busy)
+		}
+		if got != want {
+			t.Errorf("with %v cores busy it wants %d processors, not %d", busy, got, want)
+		}
+	}
+}

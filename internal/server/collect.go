@@ -19,6 +19,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/outbox"
 	"github.com/quarrystone/tamp/internal/core/shard"
+	"github.com/quarrystone/tamp/internal/core/timing"
 	"github.com/quarrystone/tamp/internal/node"
 	"github.com/quarrystone/tamp/internal/server/api"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -49,7 +50,7 @@ func collect(ctx context.Context, n *node.Node, service *api.Service, log *slog.
 	var collectors sync.WaitGroup
 	for id := range n.Genesis().Shards {
 		collectors.Go(func() { retention.Run(ctx, hosted{n, service, id}, service.Clock, log.With("shard", id)) })
-		runner := chores.Runner{Env: chores.Machine{Scratch: n.DataDir()}, Shard: hosted{n, service, id}, Log: log.With("shard", id)}
+		runner := chores.Runner{Env: chores.Machine{Scratch: n.DataDir()}, Shard: hosted{n, service, id}, Log: log.With("shard", id), Beat: timing.Tick}
 		shipping.MayClaim = (&copyWatch{hosted: hosted{n, service, id}, log: runner.Log}).mayClaim
 		all := roster.Chores(runner.Env, shipping, n.Genesis(), id, hosted{n, service, id}, service.Checks, service.OpenStore, runner.Log)
 		all = append(all, joins.Chore(id, hosted{n, service, id}, service.Clock.Now), rewrites.Downsampling(runner.Env, id, hosted{n, service, id}, service.Clock.Now))

@@ -10,8 +10,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
-
-	"github.com/quarrystone/tamp/internal/socket"
 )
 
 const (
@@ -40,6 +38,7 @@ func connectionLimit() int {
 type limitedListener struct {
 	net.Listener
 	limit  int
+	wrap   func(net.Conn) net.Conn
 	log    *slog.Logger
 	opened time.Time
 
@@ -50,8 +49,8 @@ type limitedListener struct {
 	conns map[*countedConn]struct{}
 }
 
-func limitConnections(l net.Listener, limit int, log *slog.Logger) *limitedListener {
-	return &limitedListener{Listener: l, limit: limit, log: log, opened: time.Now(), conns: map[*countedConn]struct{}{}}
+func limitConnections(l net.Listener, limit int, wrap func(net.Conn) net.Conn, log *slog.Logger) *limitedListener {
+	return &limitedListener{Listener: l, wrap: wrap, limit: limit, log: log, opened: time.Now(), conns: map[*countedConn]struct{}{}}
 }
 
 // accept returns the next connection. If spare is true it is past the limit, and may be kept only if it is a member's.
@@ -69,7 +68,7 @@ func (l *limitedListener) accept() (_ net.Conn, spare bool, _ error) {
 			_ = conn.Close()
 			continue
 		}
-		counted := &countedConn{Conn: socket.Direct(conn), listener: l}
+		counted := &countedConn{Conn: l.wrap(conn), listener: l}
 		counted.touch()
 		l.mu.Lock()
 		l.conns[counted] = struct{}{}

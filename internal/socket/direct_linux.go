@@ -64,7 +64,7 @@ func (c *directConn) do(op string, d *direction, poll func(syscall.RawConn, func
 	d.p, d.n, d.errno = p, 0, 0
 	err := poll(c.raw, d.try)
 	d.p = nil
-	return d.n, c.explain(op, err, d.errno)
+	return d.n, explain(c, op, err, d.errno)
 }
 
 func (d *direction) read(fd uintptr) (done bool) {
@@ -93,7 +93,7 @@ func transfer(call, fd uintptr, p []byte) (int, syscall.Errno) {
 }
 
 // explain prefers the poller's error: a deadline or a close.
-func (c *directConn) explain(op string, err error, errno syscall.Errno) error {
+func explain(c net.Conn, op string, err error, errno syscall.Errno) error {
 	if err != nil || errno == 0 {
 		return err
 	}

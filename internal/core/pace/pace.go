@@ -44,7 +44,12 @@ type Pacer struct {
 	// The peaks of the period that ends at peakUntil, and of the one before.
 	peak, earlierPeak int
 	peakUntil         time.Duration
+	// See Backdate. It is 0 otherwise.
+	arrivedBefore time.Duration
 }
+
+// Backdate says that the commands which the next call finds for the first time had arrived before a moment.
+func (p *Pacer) Backdate(arrivedBefore time.Duration) { p.arrivedBefore = arrivedBefore }
 
 // Forward reports whether a door should send the commands that wait. inFlight counts those that have left and have no
 // answer yet. If it is not time, call again by wakeAt, or when more come. wakeAt is 0 if nothing is left waiting.
@@ -77,8 +82,11 @@ func (p *Pacer) Cut(now time.Duration, waiting, inFlight int, patient bool) (due
 
 func (p *Pacer) due(now time.Duration, waiting, inFlight int, beat time.Duration) (due bool, wakeAt time.Duration) {
 	if p.waiting == 0 {
-		p.began = now
+		if p.began, p.early = now, waiting; p.arrivedBefore != 0 {
+			p.began = p.arrivedBefore - 1
+		}
 	}
+	p.arrivedBefore = 0
 	peak := p.notePeak(now, waiting+inFlight)
 	long := beat == timing.DoorBeat
 	if waiting >= manyCommands || beat == 0 && peak >= manyCommands {

@@ -77,3 +77,27 @@ func TestCallersThatWaitForAnswersAreNotSlowed(t *testing.T) {
 		}
 	}
 }
+
+// The sockets are read twice a beat, a moment after its middle and its end.
+func TestCommandsThatAreReadTogetherLeaveWithTheirBeat(t *testing.T) {
+	for name, test := range map[string]struct {
+		inMiddle, atEnd int
+		patient         bool
+	}{"a steady stream": {10, 10, true}, "callers that wait": {20, 0, false}, "callers that are slow to return": {0, 20, false}} {
+		var p Pacer
+		now, waiting := time.Duration(0), 0
+		for beat := 0; beat < judgedWaits; beat++ {
+			for half, commands := range []int{test.inMiddle, test.atEnd} {
+				now, waiting = now+timing.ReadBeat, waiting+commands
+				p.Backdate(now)
+				if due, _ := p.Forward(now+step, waiting, 0); due != (half == 1) {
+					t.Fatalf("%s: in half %d of beat %d, the commands are due: %v", name, half, beat, due)
+				}
+			}
+			waiting = 0
+		}
+		if p.Patient(now+step) != test.patient {
+			t.Errorf("%s: the door is patient: %v", name, !test.patient)
+		}
+	}
+}

@@ -111,6 +111,11 @@ func IsHeartbeat(m *wire.ReplicaMessage) bool {
 	return kind == pb.MsgHeartbeat || kind == pb.MsgHeartbeatResp
 }
 
+// IsAppend reports whether a message brings a follower entries.
+func IsAppend(m *wire.ReplicaMessage) bool {
+	return pb.MessageType(m.GetRaft().GetType()) == pb.MsgApp && len(m.GetRaft().GetEntries()) > 0
+}
+
 // IsLeadersHeartbeat is IsHeartbeat without the replies.
 func IsLeadersHeartbeat(m *wire.ReplicaMessage) bool {
 	return pb.MessageType(m.GetRaft().GetType()) == pb.MsgHeartbeat

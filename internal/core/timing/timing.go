@@ -35,10 +35,15 @@ const (
 const (
 	// DoorBeat is the longest that a door holds a command back, so that others can join it.
 	DoorBeat = 10 * time.Millisecond
+	// ReadBeat is the longest that a call waits in its socket, under a steady load. A DoorBeat has two, so that the
+	// door can tell whether calls still come in its second half.
+	ReadBeat = DoorBeat / 2
 	// BusyBeat is the longest that it does so under a heavy load.
 	BusyBeat = 4 * time.Millisecond
 	// EntryBeat is the longest that a leader does. It covers the spread of the doors' timers, and a short network.
 	EntryBeat = 2 * time.Millisecond
+	// SyncPatience is the longest that a node's log waits for the other leaders' entries of the same beat.
+	SyncPatience = time.Millisecond
 	// DoorPing is the longest that a door says nothing to a leader.
 	DoorPing = 100 * time.Millisecond
 	// DoorSilence is how long a leader counts on a door that it has not heard.

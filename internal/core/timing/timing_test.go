@@ -24,7 +24,7 @@ func TestTheTimingsFitEachOther(t *testing.T) {
 		{"so is a silent one among starved members", StarvedSlackTicks*Tick + election, failover},
 		{"one that was prompt until then is replaced within a second", SuddenRepeatedTicks*Tick + election, time.Second},
 
-		{"pacing holds a command for less than a tick", DoorBeat + EntryBeat, Tick},
+		{"pacing holds a command for less than a tick", ReadBeat + DoorBeat + EntryBeat + SyncPatience, Tick},
 		{"a door keeps offering slots through two lost reports", 3 * Report, ShardSilence},
 		{"a leader counts on a door through three lost pings", 4 * DoorPing, DoorSilence},
 		{"a door resends to a silent leader only after it has taken its slots back", ShardSilence, Resend},

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 
+	"google.golang.org/grpc/peer"
+
 	"github.com/quarrystone/tamp/internal/core/door"
 	"github.com/quarrystone/tamp/internal/core/idset"
 	"github.com/quarrystone/tamp/internal/core/prefetch"
@@ -14,6 +16,7 @@ import (
 	"github.com/quarrystone/tamp/internal/node"
 	"github.com/quarrystone/tamp/internal/node/codec"
 	"github.com/quarrystone/tamp/internal/server/access"
+	"github.com/quarrystone/tamp/internal/socket"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -129,6 +132,9 @@ func (s *Service) Session(stream tampv1.Tamp_SessionServer) error {
 		return statusOfFault(err)
 	}
 	defer se.close()
+	if p, ok := peer.FromContext(stream.Context()); ok {
+		socket.Enlist(p.LocalAddr)
+	}
 	go func() {
 		err := se.read(first)
 		se.mu.Lock()
