@@ -127,10 +127,9 @@ func (n *Node) Status() *tampv1.NodeStatus {
 	status.Balancer = m.balancer.status.Load()
 	ctx, cancel := context.WithTimeout(n.ctx, statusPatience)
 	defer cancel()
+	asked := n.now()
 	for _, h := range m.hosted() {
-		if h.isLoaded() {
-			_ = h.call(ctx, h.publish) // The last view serves if this fails.
-		}
+		h.refresh(ctx, asked)
 		v := h.view.Load()
 		shard := proto.CloneOf(v.status)
 		shard.DiskWaitMs, shard.AgeMs = uint64(m.log.wait().Milliseconds()), uint64(h.viewAge(v).Milliseconds())
@@ -144,6 +143,19 @@ func (n *Node) Status() *tampv1.NodeStatus {
 	}
 	status.Settings = n.Settings()
 	return status
+}
+
+// refresh has the shard publish a view that is newer than a question. Callers that ask together share one, as when
+// thousands of clients start at once, or doubt a slow node. The last view serves if this fails.
+func (h *shardHost) refresh(ctx context.Context, asked time.Duration) {
+	isOld := func() bool { return h.view.Load().at <= asked }
+	if h.isLoaded() && isOld() {
+		_ = h.call(ctx, func(now time.Duration) {
+			if isOld() {
+				h.publish(now)
+			}
+		})
+	}
 }
 
 func readMetric(name string) uint64 {
