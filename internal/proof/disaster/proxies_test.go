@@ -158,6 +158,10 @@ func (r *rig) leaseBehind(p *proxy.Proxy, c *client.Client, name string) {
 	parts := []client.FlushPart{{Ingest: ingests[0], Runs: resultOf(ingests[0].Lease.Lease, 1).Runs}}
 	err = c.Flush(ctx, parts)
 	r.wantAnswer("Flush", err, parts[0].Version == table.GetVersion()+1)
+	p.LosesVerdict.Store(true)
+	pipeline := c.NewPipeline(ctx)
+	pipeline.Start(parts[0], func(version uint64, err error) { r.wantAnswer("Pipeline", err, version == parts[0].Version) })
+	pipeline.Wait(0)
 
 	ingest, err := c.BeginIngestWith(ctx, name)
 	must(r.t, err)
