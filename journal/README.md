@@ -20,6 +20,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [Where a round trip goes](where-a-round-trip-goes.md) | What does a slot wait for, and why do doors steer? |
 | [Entries that overlap](overlapping-entries.md) | When does an entry leave before the last has committed? |
 | [Shared rounds](rounds.md) | How do many shards share syncs and frames, and when does a batch leave? |
+| [Beats](beats.md) | What does a steady load cost the coordinators, and what stands between that and the roofline? |
 | [The cycle on three machines](the-cycle-on-three-machines.md) | Where does an ingest's time go, and what keeps Tamp from twice PostgreSQL's rate? |
 | [Results as values](results-as-values.md) | What do bundles and reused buffers save between the client and the log, and what does a job still cost? |
 | [Earlier figures of the cycle](earlier-figures-of-the-cycle.md) | What did it do on separate machines, and against the first release? |
