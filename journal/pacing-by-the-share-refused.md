@@ -28,6 +28,15 @@ That costs retries and no throughput, and the tolerated share is capped. So the 
 **Deletes** must give way to other processes' writes, which looks just like noise. So they learn no share, and cut after two refusals that are close together. With the writers' threshold they took 68% of a limit that one writing process wanted too. They now take 10 to 31%, and took 12% before.
 At a random 2% they still make about 150 requests a second. A batch counts by the share of its keys that were refused.
 
+## On real processes
+
+`tamp-lab bench day --trouble slow-downs --tables 1 --files-per-s 250 --duration 60s --worker-processes 2 --listings 5` ran once for each build, side by side on a busy machine. These are of the part with 2% refused.
+
+| | Files retired a second | An ingest's median | Runs that a read met, at most |
+| --- | --- | --- | --- |
+| d11e688a | 106 | 19 s | 793, and 7,630 afterwards |
+| With this change | 249 | 45 ms | 200 |
+
 ## The cost
 
 At a real limit, 4 to 12% of requests are refused, where 2% were.

@@ -28,6 +28,16 @@ net/http notices that a server has closed an idle connection, because a goroutin
 On a busy machine, `BenchmarkSmallJob` took 0.97 and 1.18 ms of CPU a job in place of 2.7 and 3.2, with 44 kB allocated in place of 142.
 Socket calls are now 30% of it, and the parser 20%.
 
+`burst --jobs 12000 --worker-processes 60` alternated on a virtual machine of 32 cores, whose host was busy in the first run.
+
+| | Workers' CPU a job, ms | Writers' and readers' | Jobs/s until the last commit | Until the garbage is gone |
+| --- | --- | --- | --- | --- |
+| fc3df266 | 4.7 / 3.1 / 3.4 | 4.3 / 3.5 / 3.7 | 692 / 1,125 / 965 | 489 / 770 / 607 |
+| 385b142f | 3.0 / 2.7 / 2.8 | 2.9 / 2.7 / 2.7 | 1,044 / 1,083 / 1,092 | 648 / 646 / 629 |
+
+So workers save about a sixth of their CPU, and writers a quarter. **The prototype's gain in jobs a second did not show:** the difference is within the noise.
+Clients used 6 of the 32 cores, so they were not the limit. The prototype ran on 8 full cores.
+
 ## Garbage after a burst
 
 Garbage is deleted once a link has its condemnation, and links come every 5 s. Only a burst that had lasted 5 s in a shard got a link at its end. Now any does, unless it is a lone job.
