@@ -9,7 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/quarrystone/tamp/internal/packname"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -27,6 +26,7 @@ type Task struct {
 	memory *memory
 	disk   *diskUse
 	turns  chan struct{}
+	packed map[string]*packedInput
 	// stages is nil unless the worker logs at the debug level.
 	stages *stages
 	// outage is kept because a format's library may hide a failed read, or report it as a damaged file.
@@ -78,7 +78,7 @@ func (t *Task) OpenRange(ctx context.Context, file *tampv1.File, offset, length 
 		return nil, errNoStore
 	}
 	var err error
-	if in.body, err = packname.Get(ctx, t.store, in.path, offset, length); err != nil {
+	if in.body, err = t.get(ctx, file, offset, length); err != nil {
 		return nil, in.blame(err)
 	}
 	return in, nil

@@ -67,6 +67,7 @@ type worker struct {
 	gate   gate
 	memory *memory
 	disk   *disk
+	packs  sharedPacks
 	// turns has an element for each job that has a core.
 	turns chan struct{}
 }
@@ -168,6 +169,8 @@ func (w *worker) attempt(lease *client.Lease) (result Result, err error) {
 		return Result{}, err
 	}
 	task.memory, task.disk, task.turns = w.memory, &diskUse{disk: w.disk}, w.turns
+	task.packed = w.packs.enter(task.Job)
+	defer w.packs.leave(task.packed)
 	defer func() {
 		if value := recover(); value != nil {
 			err = fmt.Errorf("the merger panicked: %v\n%s", value, debug.Stack())

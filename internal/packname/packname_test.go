@@ -24,7 +24,7 @@ func TestStoredNamesKeepTheirForm(t *testing.T) {
 	if got, ok := ParsePath("a/b", examplePack); !ok || got != pack || !strings.HasPrefix(examplePack, Prefix("a/b", 0xbeef, 3)) {
 		t.Errorf("the pack reads as %+v, %v", got, ok)
 	}
-	if got, ok := Locate(examplePath); !ok || got != (Range{examplePack, 3, 5}) {
+	if got, ok := Locate(examplePath); !ok || got != (Range{examplePack, 3, 5, int64(pack.Bytes)}) {
 		t.Errorf("the file lies at %+v, %v", got, ok)
 	}
 }

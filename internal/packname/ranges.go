@@ -10,6 +10,7 @@ import (
 type Range struct {
 	Object        string
 	Offset, Bytes int64
+	PackBytes     int64
 }
 
 // Locate is the one function that turns a packed file's path into an object and a range. It reports false for any other path.
@@ -25,7 +26,7 @@ func Locate(path string) (Range, bool) {
 		return Range{}, false
 	}
 	pack, _, _ := strings.Cut(name[len(Mark):], Mark)
-	return Range{Object: path[:tableAt] + folder + pack, Offset: int64(f.Offset), Bytes: int64(f.Bytes)}, true
+	return Range{Object: path[:tableAt] + folder + pack, Offset: int64(f.Offset), Bytes: int64(f.Bytes), PackBytes: int64(f.Pack.Bytes)}, true
 }
 
 // IsPacked reports whether a path is a packed file's.
