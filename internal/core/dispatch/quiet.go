@@ -44,12 +44,25 @@ func (d *Dispatcher) quietAtMs(t *table, c *cell) int64 {
 		return c.arrivedMs + quietMs
 	}
 	h := d.habitOf(t, c)
+	if h.arrivedMs != c.arrivedMs && mayBeReplaced(t, c) {
+		return c.arrivedMs + quietMs
+	}
 	if h.note(c.arrivedMs, longestMs); h.usualGapMs > longestMs {
 		h.usualGapMs = 0 // The quiet time has been shortened.
 	}
 	atMs := c.arrivedMs + max(quietMs, gapsUntilQuiet*h.usualGapMs)
 	d.habits.lastQuietMs = max(d.habits.lastQuietMs, atMs)
 	return atMs
+}
+
+// mayBeReplaced reports whether a cell's newest run is on disk, or is not the last that the leader heard of. It hears of no cell's first run,
+// so a cell that a writer has replaced only seems to have paused.
+func mayBeReplaced(t *table, c *cell) (was bool) {
+	inMemory := t.Try(func() {
+		newest, _ := t.Newest(c.Cell)
+		was = newest.ArrivedMs != c.arrivedMs
+	})
+	return was || !inMemory
 }
 
 func (d *Dispatcher) quiet(t *table, c *cell) bool { return d.ageMs() >= d.quietAtMs(t, c) }

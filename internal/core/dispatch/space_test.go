@@ -99,3 +99,20 @@ func TestACellThatIsWrittenAtSteadyGapsIsQuietOnlyAfterThreeOfThem(t *testing.T)
 		t.Error("a late row did not merge after the quiet time")
 	}
 }
+
+// Each drop is followed by a first run, of which the leader hears nothing, so the cell never pauses for the quiet time.
+func TestACellThatIsWrittenAgainAfterADropHasNoUsualGap(t *testing.T) {
+	r := newRig(t, nil, "t")
+	for range 4 {
+		r.ingest("t", 0, 1, 1)
+		r.pass(9 * time.Minute)
+		r.alterNow(&tampv1.AlterTableRequest{Drop: &tampv1.Cells{}})
+		r.ingest("t", 0, 1)
+		r.pass(9 * time.Minute)
+		r.drain()
+	}
+	r.ingest("t", 0, 1)
+	if r.pass(10 * time.Minute); r.drain() != 1 {
+		t.Error("the cell did not merge after the quiet time")
+	}
+}
