@@ -195,7 +195,7 @@ func (c *child) cutter(plain worker.Merger) cutter {
 	capabilities := []string{c.Plan.Name + "+delete", c.Plan.parquetName() + "+delete"}
 	// The second worker takes no slices, like the last release's, so the merges that it begins are cut.
 	if c.Index != 1 {
-		capabilities = append(capabilities, c.Plan.Name+tampv1.SlicesCapability)
+		capabilities = append(capabilities, c.Plan.Name+tampv1.SlicesCapability, c.Plan.parquetName()+tampv1.SlicesCapability)
 	}
 	return cutter{plain, capabilities}
 }

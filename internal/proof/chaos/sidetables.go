@@ -90,7 +90,7 @@ func (r *run) planSideTables() {
 	for i, rule := range []tampv1.MergeRule{tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, tampv1.MergeRule_MERGE_RULE_NEWEST_WINS} {
 		parquet := add(fmt.Sprint(parquetTable, i), often, (*sideTable).writeParquet).spec
 		parquet.Format, parquet.MergeRule, parquet.FormatOptions = r.plan.parquetName(), rule, parquetOptions(rule)
-		parquet.Policy.TargetFileBytes = 32 << 10
+		parquet.Policy.TargetFileBytes, parquet.Policy.FullRunBytes = 32<<10, 32<<10 // So that its larger merges are sliced.
 	}
 	add(largeTable, 2*time.Second, (*sideTable).writeLarge).spec.Policy.TargetFileBytes = 4 * largeValueBytes
 	// So many ingests make its cell over twice the full size, and their tombstones then bring on a merge with cuts.
