@@ -130,5 +130,6 @@ func outgrowsScratch(j *catalog.Job) bool {
 	if trouble.GetNeedsMemoryBytes() != 0 {
 		tries = maxStrikes
 	}
-	return trouble.GetCause() == tampv1.ReleaseCause_RELEASE_CAUSE_NO_ROOM && trouble.GetOutages() >= tries && !trouble.GetQuarantined()
+	wasTried := len(trouble.GetCounters()) > 0 // A narrowed job's pieces inherit the rest of its trouble.
+	return wasTried && trouble.GetCause() == tampv1.ReleaseCause_RELEASE_CAUSE_NO_ROOM && trouble.GetOutages() >= tries && !trouble.GetQuarantined()
 }

@@ -170,3 +170,43 @@ func TestAJobThatOutgrowsScratchDisksIsMadeSmaller(t *testing.T) {
 		}
 	}
 }
+
+func TestTheHalvesOfAJobThatHadNoRoomAreTriedAsTheyAre(t *testing.T) {
+	t.Parallel()
+	e := newSlicingEngine(t, tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, 30, 20*rowBytes)
+	for range freeRetries {
+		e.fail(e.start(), tampv1.ReleaseCause_RELEASE_CAUSE_NO_ROOM, "")
+	}
+	if runs := len(inputs(e.start())); runs != 5 {
+		t.Errorf("after a job of ten runs, the next has %d", runs)
+	}
+}
+
+// The merge is under twice the full size, and would take 20 s.
+func TestAModestMergeIsSlicedOnlyForIdleSlots(t *testing.T) {
+	t.Parallel()
+	for slots, sliced := range map[uint32]bool{0: false, 100: true} {
+		e := newSlicingEngine(t, tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, 10, 20*rowBytes)
+		f := e.formatOf(e.table())
+		f.noteRoom(e.now, taker{name: "large", slots: slots})
+		f.done = attemptSum{seconds: 1000, bytes: 1000 * 5 * rowBytes}
+		e.SetTime(e.now + promptWait)
+		job := e.start()
+		if (job.GetLease().GetJob().GetSlice() != nil) != sliced {
+			t.Errorf("with %d idle slots, the job is %v", slots, job.GetLease().GetJob())
+		}
+		e.finish(job)
+		e.mustEndAsOneRun(1)
+	}
+}
+
+func TestAJobThatItsWorkerDidNotOutliveIsSlicedAtOnce(t *testing.T) {
+	t.Parallel()
+	e := newSlicingEngine(t, tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, 30, 20*rowBytes)
+	whole := e.start()
+	e.catalog.Apply(&wire.Entry{TimeMs: e.catalog.TimeMs() + 30_000})
+	e.fail(whole, tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK, "")
+	if e.mustEndAsOneRun(1); e.largestJob > e.ingested/3 {
+		t.Errorf("a later job had %d bytes of %d", e.largestJob, e.ingested)
+	}
+}
