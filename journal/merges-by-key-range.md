@@ -64,7 +64,24 @@ The catalog knows only where files begin. Where those keys are too far apart, a 
 
 The checker found one more fault. A leader that had been paused for ten minutes concluded that no worker took slices, and discarded the finished ones. Its patience now counts only time in which it runs.
 
+A run on a small disk found another. A narrowed job's halves inherited its refusals, and were split again without being tried: ten files took 41 attempts and were fetched 9.7 times. They now take 9, and are fetched twice.
+
 [Late rows](late-rows.md) needed something else again.
+
+### Planted bugs
+
+Each of these was put into the catalog in turn, and its tests failed.
+
+| Bug | Caught by |
+| --- | --- |
+| A staged token is not open | `TestSlicesAreListedTogetherAndOutlastARestart`, `TestNoBackupOrCloneHasAStagedFile` |
+| The garbage names one token | The first of those |
+| The swap adds nothing up | `TestSlicesThatDoNotAddUpAreNotListed` |
+| Outputs may leave their slice; shares are not checked | `TestASlicesResultIsJudgedByItself` |
+| Staged slices outlast a move; a new capability; a blocked build | `TestEveryDoorThatEndsAnAttemptDiscardsTheStagedSlices` |
+| The last slice ignores the store's fence | `TestTheLastSliceListsNothingWhileTheStoreIsFenced` |
+| Dividing keys are not checked | `TestADividedSliceLeavesTheFinishedOnesAsTheyAre` |
+| A lift passes any file; drops tombstones; joins its oldest run | `TestALiftPassesOnlyFilesThatLackItsKeys` |
 
 ## How large a slice is
 
@@ -94,7 +111,8 @@ Avoiding that would mean slicing every long job on every fleet, which costs requ
 
 ## What is left
 
-- A slice reads whole row groups. If each input is one row group, every slice fetches all of it, and dividing does not help a worker with a small disk. The merge then falls back to cuts. With ten such files and a disk for six, it took 41 attempts and fetched ten times their bytes, since the size that fits is forgotten with each merge.
+- A slice reads whole row groups. If each input is one row group, every slice fetches all of it, and dividing does not help a worker with a small disk. The merge then falls back to cuts.
+- The size that fits a worker's disk is forgotten with each merge, so each large merge is first refused twice. A refusal fetches nothing.
 - Deletions and downsampling in newest-wins tables are still cut.
 - After a recovery or a move, staged outputs stay in the store as a dead worker's uploads do, until an operator removes those.
 
