@@ -34,9 +34,17 @@ func (l *Listing) LastLink() Name {
 	return l.links[len(l.links)-1]
 }
 
-// LinksAfter returns those above a name, whole or not, rising.
+// LinksAfter returns those above a name, whole or not, rising. The listing must not start above that name.
 func (l *Listing) LinksAfter(name Name) []Name {
 	return slices.DeleteFunc(slices.Clone(l.links), func(link Name) bool { return link <= name })
+}
+
+// Reaching returns a listing that starts no later than a name: the one given, or else a new one.
+func (f Folder) Reaching(ctx context.Context, l *Listing, name Name) (*Listing, error) {
+	if l.from <= name {
+		return l, nil
+	}
+	return f.list(ctx, name)
 }
 
 // HasTraceOf reports whether a link or any part of its checkpoint is listed, be it sound or not.

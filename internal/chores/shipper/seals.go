@@ -17,7 +17,13 @@ func (s *Shipper) heedSeals(ctx context.Context, v view, at site, listing *chain
 	if t.settled > 0 || v.GetStage() != chainstate.Open {
 		return nil
 	}
-	for _, name := range listing.LinksAfter(chain.Name(v.GetSettledName())) {
+	// If this turn's first link has a checkpoint, the look began there, above any seal.
+	settled := chain.Name(v.GetSettledName())
+	listing, err := at.Reaching(ctx, listing, settled)
+	if err != nil {
+		return err
+	}
+	for _, name := range listing.LinksAfter(settled) {
 		if name.Claim() == t.mine.Claim() || v.Owns(string(name)) {
 			continue
 		}

@@ -3,6 +3,7 @@ package takeover_test
 import (
 	"context"
 	"fmt"
+	"maps"
 	"strings"
 	"sync"
 	"testing"
@@ -249,15 +250,35 @@ func holdNextLink(store *onebox.Store) (release func()) {
 
 // The rival reads the head before the seal lands, and its first link lands after the operator has followed that.
 func TestARivalThatBeatsASealStopsAndPointsToTheOtherStore(t *testing.T) {
-	withAnotherStore(t, onebox.Options{}, func(c onebox.Table, old, other *onebox.Store) {
+	beatASeal(t, onebox.Options{}, false)
+}
+
+// A look lists the store only from the shard's checkpoint on, which is then above the seal.
+func TestARivalThatBeatsASealWithACheckpointStopsToo(t *testing.T) {
+	// The rival would give up its link while the takeover waited out a store lease.
+	beatASeal(t, onebox.Options{}.WithoutStoreLease(), true)
+}
+
+func beatASeal(t *testing.T, options onebox.Options, withCheckpoint bool) {
+	withAnotherStore(t, options, func(c onebox.Table, old, other *onebox.Store) {
 		c.Ingest(1)
 		time.Sleep(aWhile)
 		other.Mount(old.Copy())
 		image := interruptAMove(c, old)
 		seal := holdNextLink(old)
+		// A shard that finds the checkpoints damaged writes a whole one with its first link.
+		sound := onebox.Disk{}
+		old.Edit(func(d onebox.Disk) {
+			for path, data := range d {
+				if withCheckpoint && strings.HasSuffix(path, ".checkpoint") {
+					sound[path], d[path] = data, []byte("damaged")
+				}
+			}
+		})
 		rival := image.Start(c.T).Table(c.Name)
 		rivalsLink := holdNextLink(old)
 		defer rivalsLink()
+		old.Edit(func(d onebox.Disk) { maps.Copy(d, sound) })
 		seal()
 		synctest.Wait()
 		c.Stop()
