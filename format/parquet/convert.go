@@ -137,7 +137,7 @@ func (c *conversion) write(j *job, p *pass, cell Cell, store sink) error {
 	return j.auditing(p.schema, func() error {
 		out := p.writeTo(c.task, merging.NewLedger(nil, nil, merging.ByColumn), func(written writtenFile) error {
 			defer written.free()
-			if err := j.readBack(written.data, written.file); err != nil {
+			if err := j.readBack(written); err != nil {
 				return err
 			}
 			if !keepsDigest {

@@ -278,7 +278,8 @@ func TestAFileWithFalseNotesIsNamed(t *testing.T) {
 		if overlaps {
 			tb.add(t, imported, readings(rand.New(rand.NewPCG(3, 4)), 1000, 2000), 1000)
 		}
-		file := tb.runs[1].Files[0]
+		// The first row group that is copied is always read back.
+		file := tb.runs[map[bool]int{true: 1}[overlaps]].Files[0]
 		tb.store.SetObject(file.Path, parquet.WithFalseNotes(tb.store.Object(file.Path)))
 		file.Checksum = nil
 		parquet.ForgetAudits()
@@ -317,7 +318,7 @@ func bodiesOf(t *testing.T, data []byte, column int) (bodies []string) {
 func TestALateRowCostsOnePageOfPlainNumbers(t *testing.T) {
 	t.Parallel()
 	type gauge struct {
-		K int64   `parquet:"k"`
+		K int64   `parquet:"k,timestamp(millisecond)"`
 		V float64 `parquet:"v"`
 	}
 	random, want := rand.New(rand.NewPCG(1, 2)), make([]gauge, 100_000)

@@ -63,9 +63,9 @@ var codecs = map[tampv1.Compression]footer.CompressionCodec{
 func (p *pass) compressAs(settings *tampv1.Layout) {
 	codec, isSet := codecs[settings.GetCompression()]
 	largest := slices.MaxFunc(slices.Concat(p.runs...), func(a, b *input) int { return cmp.Compare(a.bytes, b.bytes) })
-	// Files follow each other, but for late rows, if a time leads the key. A writer cannot tell whether a plain integer is one.
+	// Files follow each other, but for late rows, if a time leads the key.
 	first := p.keys[0].leaf
-	meetsLateRows := first.kind.Logical == "TIMESTAMP" || first.kind.Logical == "DATE" || largest.declared == nil && !first.stored.HasTexts()
+	meetsLateRows := first.kind.Logical == "TIMESTAMP" || first.kind.Logical == "DATE"
 	for _, c := range p.columns {
 		c.plan.Sample = largest.sampleOf(c.leaf, p.out.task.MemoryLimit())
 		c.plan.MeetsLateRows = meetsLateRows

@@ -11,6 +11,7 @@ import (
 
 	"github.com/quarrystone/tamp/format/internal/merging"
 	"github.com/quarrystone/tamp/format/parquet/internal/column"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // A file's notes describe each row group well enough for a merge to copy it without decoding it. They lie just before the
@@ -95,15 +96,18 @@ func (s *sealedFile) readNotes(groups []footer.RowGroup) ([]note, error) {
 // notesFit reports whether some notes are of the keys that the table has, and add up to the catalog's record of the file.
 // They need not: the file may have been written for another table, and imported.
 func (in *input) notesFit(notes []note, keys []*node) bool {
+	return addUpTo(notes, in.declared) && in.isSortedBy(keys)
+}
+
+func addUpTo(notes []note, file *tampv1.File) bool {
 	var sum merging.Sum
 	for _, n := range notes {
 		sum.Add(n.Sum)
 	}
-	file := in.declared
 	if len(notes) == 0 || file.ColumnDigest == nil || sum != (merging.Sum{Rows: file.Rows, Digest: *file.ColumnDigest}) {
 		return false
 	}
-	return bytes.Equal(notes[0].First, file.MinKey) && bytes.Equal(notes[len(notes)-1].Last, file.MaxKey) && in.isSortedBy(keys)
+	return bytes.Equal(notes[0].First, file.MinKey) && bytes.Equal(notes[len(notes)-1].Last, file.MaxKey)
 }
 
 // isSortedBy reports whether a file's footer names just these sort columns.

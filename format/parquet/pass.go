@@ -146,6 +146,8 @@ type rowGroup struct {
 	copyOf *input
 }
 
+func (c *codec) rule() merging.Rule { return merging.Rule{AppendOnly: !c.table.NewestWins} }
+
 // newPass prepares to merge runs into the columns of s. Each file has the sort columns, and a row.
 func (c *codec) newPass(ctx context.Context, s *schema, runs [][]*input) (*pass, error) {
 	keys, err := s.sortColumns(c.table.SortBy)
@@ -156,7 +158,7 @@ func (c *codec) newPass(ctx context.Context, s *schema, runs [][]*input) (*pass,
 	if err != nil {
 		return nil, err
 	}
-	p := &pass{ctx: ctx, codec: c, schema: s, runs: runs, rule: merging.Rule{AppendOnly: !c.table.NewestWins}, readers: make([]column.Reader, len(runs))}
+	p := &pass{ctx: ctx, codec: c, schema: s, runs: runs, rule: c.rule(), readers: make([]column.Reader, len(runs))}
 	p.groupRows, p.windowRows = sizes.groupRows, sizes.windowRows
 	portable := c.published
 	for _, leaf := range s.leaves {

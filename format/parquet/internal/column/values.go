@@ -67,7 +67,7 @@ func (r *valueReader) open(leaf *Leaf) {
 func (r *valueReader) retire(b **block) {
 	switch {
 	case *b == nil:
-	case r.leaf.HasTexts():
+	case r.leaf.HasTexts() && (b == &r.dictionary || r.layout != coded): // No text refers to a page of codes.
 		r.retired = append(r.retired, *b)
 	default:
 		r.free = append(r.free, *b)
