@@ -48,6 +48,8 @@ An exhaustive model of one pack of three files, with settling, rewinds, a takeov
 - **One paused table holds every partly committed pack of its shard,** since the pack's name does not say whose the uncommitted file was. Status must name that table.
 - **Rule 5 holds only in the pack's own epoch.** A lagging copy of the bucket can have a pack, and lack the output that took its files' place. So after a recovery even a spent pack waits while deleting is paused, or a table lists a file that the store lacks. A file that only a backup names does not count, or the pack would wait for ever.
 - **A refused pack costs no verdict.** A table may end its packs while a writer uploads. The shard then refuses that result for good, and the writer commits plain objects under the same token.
+- **A replay is never packed.** A rebuild finds a replay's rows among the table's own uploads, which a range of a pack is not, so a lost pack could not be mended. The shard refuses such a result, and its writer uploads plain objects.
+- **Erasure also waits for later packs with a file that never committed.** A writer that restarted replayed a deleted row beside another table's new file, and the deletion was called erased while that pack stayed. The search now treats such a pack as it does an orphan.
 - **Packs end in two steps.** The table first takes no more packed files. Its leader later finds that none is live, and says so in the log with the table's revision, so a rewind in between voids that.
 - **A lagging copy of the bucket loses a pack's ingests together.** A restore must name each of them, and must not rebuild from a file that was condemned, though its bytes are still in a pack.
 
@@ -67,6 +69,18 @@ An exhaustive model of one pack of three files, with settling, rewinds, a takeov
 | Exports and Iceberg | Refused until the table has no packed file. |
 
 Deleting every pack older than the oldest one in use would need no records. But one backup would then hold all later packs for a day, and one paused table for ever.
+
+## Reading a pack whole
+
+A worker reads a whole pack if two or more unread inputs of its running jobs lie in it, and each request saved costs under 32 KiB of other bytes. After any trouble, each job reads its own range, so blame is as before.
+These counts are from `burst --packs --flush 500 --jobs 2000 --store distant`, with one run each. The jobs have 20,000 inputs of 86 MB.
+
+| Worker processes, with 600 slots in all | Workers' reads | Bytes read | All requests a job |
+| --- | --- | --- | --- |
+| 60 | 15,837 | 133 MB | 11.3 |
+| 4 | 7,480 | 190 MB | 7.0 |
+
+Grants do not yet favour a worker that has a job of the same packs. That would bring many small workers nearer to the second row.
 
 ## What the prototypes warn of
 

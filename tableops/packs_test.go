@@ -158,6 +158,9 @@ func TestEachPartOfAPackedFlushHasItsOwnVerdict(t *testing.T) {
 			t.Errorf("part %d gets %v", i, parts[i].Err)
 		}
 	}
+	if replay := parts[0].Runs[0].Files[0].Path; packname.IsPacked(replay) {
+		t.Errorf("a rebuild would not find the replay's upload, %s", replay)
+	}
 	if parts[1].Err != nil || parts[2].Err != nil || !packname.IsPacked(parts[1].Runs[0].Files[0].Path) || packname.IsPacked(parts[2].Runs[0].Files[0].Path) {
 		t.Errorf("the sound parts are %+v", parts[1:3])
 	}

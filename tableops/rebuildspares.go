@@ -109,7 +109,7 @@ func (s *spares) byToken(a, b string) int {
 // ownName returns what a file's writer put after the lease's prefix.
 func ownName(file string) string {
 	_, name, _ := strings.Cut(path.Base(file), "-")
-	return name
+	return rules.PlainName(name)
 }
 
 // trySpares puts spares in the places of a plan's lost files. A lost file with no ancestors is itself the only such place.

@@ -7,18 +7,22 @@ import (
 	"github.com/quarrystone/tamp/internal/packname"
 )
 
-// packs looks for packs that have no record: those of which no file committed, and old ones that a copy of the bucket has kept.
+// packs looks for what the records do not show: old packs that a copy of the bucket has kept, and files that never committed.
 func (s *search) packs(ctx context.Context) (string, error) {
-	var through uint64
+	var through, lastCounter uint64
 	for _, d := range s.deletions {
-		through = max(through, d.PacksThrough)
+		through, lastCounter = max(through, d.PacksThrough), max(lastCounter, d.Erasure.LastCounter)
 	}
-	if through == 0 {
+	if through == 0 && !s.inventory.HasHadPacks() {
 		return "", nil
 	}
 	return s.first(ctx, s.inventory.Packs, func(path string) string {
-		if pack, ok := packname.ParsePath(s.root, path); ok && pack.First <= through {
+		switch pack, isPack := packname.ParsePath(s.root, path); {
+		case !isPack:
+		case pack.First <= through:
 			return fmt.Sprintf("the pack %q, which may have a file of the table, until it is swept", path)
+		case s.inventory.MayHaveStrayUpload(pack, lastCounter):
+			return fmt.Sprintf("the pack %q, which has a file that never committed, until its other files have gone", path)
 		}
 		return ""
 	})

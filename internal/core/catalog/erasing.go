@@ -83,6 +83,7 @@ type Inventory struct {
 	Uploads string
 	// Packs starts the paths of the shard's packs in this incarnation.
 	Packs string
+	packs packInventory
 	// Imports has the folders in which the table's imported files, or copies of them, were. "" is the whole bucket.
 	Imports []string
 
@@ -99,6 +100,7 @@ func (c *Catalog) Inventory(id TableID) *Inventory {
 		return nil
 	}
 	inventory := &Inventory{Uploads: c.TableFolder(id), Packs: packname.Prefix(t.state.Root, c.Incarnation(), c.shard), image: t.Image(), open: c.openTokens()}
+	inventory.packs = packInventory{packs.of(c).Frozen(), t.state.PacksThrough()}
 	if t.state.ImportedRuns == 0 {
 		return inventory
 	}

@@ -111,6 +111,21 @@ func (c *Catalog) heldByPacks(_ *Table, d *wire.SavedDeletion, _ int64) holder {
 	return c.holderAmongPacks(d.PacksThrough)
 }
 
+// A packInventory is the packs' part of an Inventory.
+type packInventory struct {
+	records *packset.Set
+	through uint64
+}
+
+// MayHaveStrayUpload is IsStrayUpload for a pack. A file that has not committed may be any table's, such as a refused replay of deleted rows.
+func (in *Inventory) MayHaveStrayUpload(p packname.Pack, lastCounter uint64) bool {
+	r, recorded := in.packs.records.Find(p)
+	return p.First <= min(lastCounter, in.packs.through) && !(recorded && r.IsComplete())
+}
+
+// HasHadPacks reports whether any pack can have the table's rows.
+func (in *Inventory) HasHadPacks() bool { return in.packs.through != 0 }
+
 // putsOffForgetting keeps a spent table's record while packs may have its rows, since the deletions of its copies wait for those.
 func (c *Catalog) putsOffForgetting(t *Table) bool {
 	if _, found := c.oldestPackThrough(t.state.PacksThrough()); !found {

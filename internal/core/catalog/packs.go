@@ -79,7 +79,7 @@ func (c *Catalog) judgePacked(l *lease, req *wire.Result, from Origin) *wire.Out
 	if l.job != nil || req.Rare.GetReplaces() != "" || req.Rare.GetReplace() != nil {
 		return invalid("only an ingest that adds runs may have packed files")
 	}
-	reason := c.whyNotPacked(l, req.Runs, from)
+	reason := c.whyNotPacked(l, req, from)
 	if reason == "" && l.checkRefused(req) == nil {
 		return nil
 	}
@@ -92,12 +92,16 @@ func (c *Catalog) judgePacked(l *lease, req *wire.Result, from Origin) *wire.Out
 	return answer
 }
 
-func (c *Catalog) whyNotPacked(l *lease, runs string, from Origin) string {
+func (c *Catalog) whyNotPacked(l *lease, req *wire.Result, from Origin) string {
 	if !l.table.state.TakesPacked() {
 		return fmt.Sprintf("table %q takes no packed files", l.table.state.Spec.GetName())
 	}
+	if req.Producer != "" && req.Sequence <= l.table.Sequence(req.Producer) {
+		// It may have the only copy of rows that the store has lost. A rebuild finds those among the table's own uploads.
+		return "a replay of a sequence cannot have packed files"
+	}
 	records := packs.of(c)
-	for f := range packedFilesOf(runs, from) {
+	for f := range packedFilesOf(req.Runs, from) {
 		switch r, recorded := records.Find(f.Pack); {
 		case f.Pack.Shard != c.shard || !f.Pack.Covers(l.counter) || f.Pack.Last > c.lastCounter:
 			// A pack stays only for the tokens in its range. Under a later one, the file could commit after its pack had gone.
@@ -119,13 +123,6 @@ func (c *Catalog) countPacked(l *lease, req *wire.Result, from Origin) {
 		for f := range packedFilesOf(req.Runs, from) {
 			packs.of(c).Commit(f, wire.CredentialOf(l.owner), l.table.state.TableID)
 		}
-	}
-}
-
-// countIfPacked is countPacked for one file of a replay, which takes the place of a lost one.
-func (c *Catalog) countIfPacked(l *lease, name string, from Origin) {
-	if f, packed := table.OwnPacked(from, name); packed {
-		packs.of(c).Commit(f, wire.CredentialOf(l.owner), l.table.state.TableID)
 	}
 }
 

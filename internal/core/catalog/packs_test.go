@@ -182,6 +182,12 @@ func TestAPackedFileCommitsOnlyOnceUnderItsOwnTokensAndCredential(t *testing.T) 
 			c.alter("u", "packs: false")
 			return c.send(packedResult(c.leases[1], c.pack, 1), 0)
 		},
+		"a replay of a sequence": func(c *sharedPack) *tampv1.Verdict {
+			c.Table("u").state.SetProducer("p", table.Producer{Sequence: 1})
+			req := packedResult(c.leases[1], c.pack, 1)
+			req.Producer, req.Sequence = "p", 1
+			return c.send(req, 0)
+		},
 		// Its writer has heard the refusal, and is committing plain files.
 		"invalid earlier": func(c *sharedPack) *tampv1.Verdict {
 			c.alter("u", "packs: false")
@@ -312,6 +318,22 @@ func TestRowsAreNotErasedWhileANeighbourKeepsTheirPack(t *testing.T) {
 	c.reportDeleted()
 	if passTheDelay(c.Catalog); !c.forgotten(id) {
 		t.Error("the dropped table is never forgotten")
+	}
+}
+
+// The file of u may be a replay of rows that u has deleted.
+func TestASearchFindsAPackWithAFileThatNeverCommitted(t *testing.T) {
+	t.Parallel()
+	c := newSharedPack(t)
+	isStray := func(lastCounter uint64) bool {
+		return c.Inventory(c.Table("u").ID()).MayHaveStrayUpload(c.pack, lastCounter)
+	}
+	unrecorded := isStray(c.lastCounter)
+	c.commit(0)
+	partial, later := isStray(c.lastCounter), isStray(c.pack.First-1)
+	c.commit(1)
+	if whole := isStray(c.lastCounter); !unrecorded || !partial || later || whole {
+		t.Errorf("unrecorded: %v; partly committed: %v; later than the purge: %v; wholly committed: %v", unrecorded, partial, later, whole)
 	}
 }
 

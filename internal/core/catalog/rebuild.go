@@ -151,7 +151,6 @@ func (c *Catalog) replayLost(l *lease, req *wire.Result, from Origin) bool {
 	for _, m := range matches {
 		lost, _ := t.findLost(m.path, m.cell)
 		c.standIn(t, lost, m.file, from, true)
-		c.countIfPacked(l, m.file.Name, from)
 	}
 	return len(matches) > 0
 }

@@ -74,10 +74,13 @@ func (l *lease) isSoundPackedName(name string, bytes uint64) bool {
 	return packed && l.kind == ingest && validName(f.Plain) && uint64(f.Bytes) == bytes
 }
 
-// mayRefusePacked reports whether a result has a packed file, and an operator may have ended its table's packs by then.
+// mayRefusePacked reports whether a result has a packed file, and either its sequence may have been used by then,
+// or an operator may have ended its table's packs.
 func (l *lease) mayRefusePacked(u use) bool {
-	return slices.ContainsFunc(u.result.files, func(f *file) bool { return packname.IsPacked(f.object.path) }) &&
-		slices.ContainsFunc(l.table.name.operations, func(op operation) bool { return op.endsPacks && op.sent <= u.received })
+	sentBefore := func(rival *lease) bool { return rival != l && rival.result.first.sent < u.received }
+	mayBeReplay := u.result.step.producer != "" && slices.ContainsFunc(l.table.sequences[u.result.step], sentBefore)
+	mayHaveEnded := slices.ContainsFunc(l.table.name.operations, func(op operation) bool { return op.endsPacks && op.sent <= u.received })
+	return (mayBeReplay || mayHaveEnded) && slices.ContainsFunc(u.result.files, func(f *file) bool { return packname.IsPacked(f.object.path) })
 }
 
 // mayBeUnpacking reports whether a job may only copy a file out of its pack. A chore starts that, and promise 9 gives it no time.
