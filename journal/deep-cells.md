@@ -43,9 +43,40 @@ A credential may be shared by a backfill and a live writer, so a begin names its
 **Priority.** Strict priority for the deepest cell would starve other tables. A larger weight keeps fair queueing, across shards too, with no change to the doors. When the weight changes, the time by which the table is ahead is weighed anew.
 
 
+## Choosing the target
+
+`tamp-lab bench day --trouble outrun --duration 15s --target-runs N`: 400 skewed tables of real files on the model of S3, and 40 slots whose jobs take 300 ms more. The trouble is 3,000 files a second in place of 300.
+The five targets ran side by side with one seed, each on six cores of a quiet machine, six times. A target of a million is the old behaviour. This was before the last wrong guess below was mended.
+
+| Target | Runs that a read met, p99 | Files committed a second | Files retired a second | Median ingest of the next 39 tables, ms | p99 ingest of the other 360, ms |
+| --- | --- | --- | --- | --- | --- |
+| None | 7,761 to 8,365 | 2,990 | 1,333 to 1,449 | 48 to 57 | 159 to 280 |
+| 400 | 1,778 to 1,915 | 2,718 to 2,851 | 1,804 to 1,921 | 53 to 61 | 96 to 224 |
+| 200 | 1,239 to 1,431 | 2,525 to 2,800 | 1,905 to 1,978 | 56 to 593 | 115 to 299 |
+| **100** | 1,007 to 1,106 | 2,031 to 2,487 | 1,532 to 1,917 | 856 to 2,883 | 111 to 253 |
+| 50 | 1,103 to 4,189 | 2,237 to 2,552 | 1,703 to 1,939 | 76 to 1,974 | 104 to 255 |
+
+In the control, reads met 46 to 53 runs at p99 with every target, and the median ingest took 39 to 42 ms. More files are retired with any target, since slots go to the cells that have wide jobs.
+
+100 gave the shallowest reads, and left the quiet tables alone. 200 lets writers commit about a sixth more, for reads that are 30% deeper. We chose 100, since a table that wants the other trade can raise it, and since a backlog's cells of 200 files should go first.
+
+**What stands in the way.** The busiest cell gets about 550 files a second. So its first second alone is 550 runs, and at that rate the curve settles near 300 more. Jobs hold another 200 or so. A shorter grace would slow bursts that idle workers could take.
+
+## Planted bugs
+
+Each was one line, and ran against the simulator's tests in `depth_test.go`.
+
+| Bug | Caught by |
+| --- | --- |
+| A block's holder is not sent back to `BeginIngest` | `TestACellStaysBoundedWhileItsWritersOutrunTheWorkers` |
+| Workers are taken to be connected | `TestAnOutageOfTheWorkersSlowsNoWriter` |
+| The backlog limit stops every writer | `TestALiveWriterGoesOnAboveTheBacklogLimit` |
+
 ## Wrong guesses
 
 - The lab first showed a median of 1.4 s for the ingests of all tables but the busiest. The second busiest was slowed too, and had filled the pool of goroutines that it shared with the quiet ones.
 - Any deep cell first merged wide after waiting 100 ms. A broken worker's head start is longer than that, so it took a backlog as 59 wide jobs and not as 500. Now only a cell that slows its writers does so.
 - A test expected two writers to get equal parts. They do while the rate is low. But a job of 100 runs raises the rate 16 times at once, and the writer that asks more often then gets more: 1,253 runs against 547, for four times the calls.
 - Leaders were to infer from claims that workers exist. A shard sees no claim while long jobs of other shards fill the slots, which is just when it matters. The doors now say which workers they have.
+- Priority ended at the target, so the upper tiers of a backlog's deep cell waited behind thousands of shallow cells. A run on 100 machines, from before any of this, had ended on such merges with 599 slots idle. They now go first in their table. That was checked only in the planner's own test.
+- Every cell had its second of grace whenever it became deep. With a target of 50, one wide job emptied the cell, and the writers that had saved up flooded it: that is the 4,189 above. A table whose writers were slowed in the last 10 s now has none.

@@ -13,6 +13,6 @@
 | No memory of readings | A busy cell's large files would be read again for each small job's garbage. |
 | A mark on garbage that a backup released | It needs a level, and misses held files and released imports. |
 
-**Cost.** When a backup expires, the later files of each cell that it kept files of are read once more, by workers where they are large. That is about a day's merged data of those cells for each hourly backup. It was not measured. A lost file holds more garbage, and `remove-file` asks for `--force` more often.
+**Cost.** When a backup expires, the later files of each cell that it kept files of are read once more, by workers where they are large. That is about a day's merged data of those cells for each hourly backup. It was not measured then. [The next backup's copy](../planning-by-bytes.md#backups-that-end) is now read where that is smaller. A lost file holds more garbage, and `remove-file` asks for `--force` more often.
 
 **Test.** `TestWhatABackupKeptIsHeldWhileItsRowsHaveNoOtherSoundCopy`.
