@@ -62,7 +62,7 @@ type RebuiltFile struct {
 }
 
 // Rebuild mends a table's missing and damaged files, by merging again the files that they were merged from.
-// A new file takes the old one's place only if it has the same row count, key range and digest. Otherwise nothing changes,
+// A new file takes the old one's place only if it has the same row count, key range and digest, or the same bytes. Otherwise nothing changes,
 // and the ancestors stay in the store. A file that cannot be rebuilt is no error, so look at the report. Repeating it is safe.
 func (c Cluster) Rebuild(ctx context.Context, o RebuildOptions) (report []RebuiltFile, _ error) {
 	var bad []string
@@ -298,7 +298,7 @@ func (r *rebuild) try(ctx context.Context, how recipe, takeInexact func(*tampv1.
 	}
 	defer ingest.Close()
 	// Nothing records whether the merges dropped their tombstones. Keeping them never brings a deleted row back, so that comes first.
-	file, err := r.merge(ctx, ingest, how, false)
+	file, err := r.produce(ctx, ingest, how)
 	if err == nil && !hasSameRows(r.Old, file) && file.GetTombstones() > 0 && r.Old.GetTombstones() == 0 {
 		var purged *tampv1.File
 		if purged, err = r.merge(ctx, ingest, how, true); hasSameRows(r.Old, purged) {
@@ -339,6 +339,37 @@ func (r *rebuild) describeMismatch(file *tampv1.File) string {
 	return mismatch + ". A deletion that is not named to the rebuild, a downsampling or a change of columns has that effect"
 }
 
+// produce merges, unless the lost file has no digest, as Python's have none. Only a spare with its very bytes can then be shown to
+// have its rows, and a merge would write other bytes.
+func (r *rebuild) produce(ctx context.Context, ingest *client.Ingest, how recipe) (*tampv1.File, error) {
+	old := r.Old
+	if hasDigest := old.Digest != nil || old.ColumnDigest != nil; hasDigest || len(how.spares) != 1 || len(how.inputs) != 1 {
+		return r.merge(ctx, ingest, how, false)
+	}
+	spare := r.found[how.spares[0]]
+	if r.table.Spec.Format != parquet.Name || old.Checksum == nil || spare.Bytes != old.Bytes {
+		return nil, nil
+	}
+	task := worker.NewTask(ingest.Lease.Lease, r.store, ingest)
+	body, err := task.Open(ctx, &tampv1.File{Path: spare.Path, Bytes: spare.Bytes, Checksum: old.Checksum})
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	scratch := task.NewScratch()
+	defer scratch.Close()
+	data, err := scratch.Append(body, int64(spare.Bytes))
+	if err != nil {
+		return nil, err
+	}
+	file, err := task.Upload(ctx, rebuiltMark+"0.parquet", data, data.Size())
+	if err != nil {
+		return nil, err
+	}
+	file.Rows, file.MinKey, file.MaxKey, file.Tombstones, file.Bounds, file.Blob = old.Rows, old.MinKey, old.MaxKey, old.Tombstones, old.Bounds, old.Blob
+	return file, nil
+}
+
 // merge returns the rows of the inputs that lie in the lost file's range, as one file, or nil if there are none.
 // The rows on either side go to other outputs, which are never committed.
 func (r *rebuild) merge(ctx context.Context, ingest *client.Ingest, how recipe, dropTombstones bool) (*tampv1.File, error) {
@@ -371,7 +402,12 @@ func (r *rebuild) merge(ctx context.Context, ingest *client.Ingest, how recipe, 
 
 // hasSameRows only chooses what to commit. The catalog makes the same comparison, and that decides.
 func hasSameRows(old, file *tampv1.File) bool {
-	return file != nil && (old.Digest != nil && file.Digest != nil || old.ColumnDigest != nil && file.ColumnDigest != nil) &&
+	if file == nil {
+		return false
+	}
+	hasSameBytes := old.Checksum != nil && file.Checksum != nil && *old.Checksum == *file.Checksum && old.Bytes == file.Bytes
+	isCopy := hasSameBytes && file.Digest == nil && file.ColumnDigest == nil
+	return (old.Digest != nil && file.Digest != nil || old.ColumnDigest != nil && file.ColumnDigest != nil || isCopy) &&
 		format.CheckFile(old, file) == nil && bytes.Equal(old.MinKey, file.MinKey) && bytes.Equal(old.MaxKey, file.MaxKey)
 }
 

@@ -341,6 +341,40 @@ func TestAReplayOfAnyAgeStandsInForALostIngest(t *testing.T) {
 	requireRows(t, table, "a=later", "b=1")
 }
 
+// Python's writer declares no digest.
+func TestAReplayWithTheSameBytesStandsInForALostFileThatHasNoDigest(t *testing.T) {
+	table, c := newParquetTable(), startCluster().Client
+	must(c.AlterTable(t.Context(), &tampv1.AlterTableRequest{Table: table, MergingPaused: new(true), DeletingPaused: new(true)}))
+	uploadOf := func(value int64) (*client.Ingest, *tampv1.File) {
+		data, ingest := must(os.ReadFile(localFile(t, reading[int64]{1, "acme", value}))), must(c.BeginIngestWith(t.Context(), table))
+		file := must(parquet.Upload(t.Context(), c, store(), ingest, "0.parquet", bytes.NewReader(data), int64(len(data))))
+		file.ColumnDigest = nil
+		return ingest, file
+	}
+	ingest, lost := uploadOf(7)
+	must(ingest.Commit(t.Context(), &tampv1.Run{Files: []*tampv1.File{lost}}))
+	want := stored(t, lost)
+	lose(lost)
+
+	ingest, other := uploadOf(8)
+	ingest.Close()
+	if got := must(startCluster().Rebuild(t.Context(), tableops.RebuildOptions{Table: table}))[0]; got.New != nil || other.Bytes != lost.Bytes {
+		t.Fatalf("with other rows of %d bytes for the lost %d, the rebuild reports %+v", other.Bytes, lost.Bytes, got)
+	}
+	ingest = must(c.BeginIngestWith(t.Context(), table))
+	other.Path = ingest.Path("0.parquet")
+	_, err := ingest.CommitRebuild(t.Context(), lost.Path, &tampv1.Run{Files: []*tampv1.File{other}}, tampv1.Rebuild_REBUILD_EXACT)
+	wantError(t, err, "no digest to compare, and the bytes differ")
+	ingest.Close()
+
+	ingest, _ = uploadOf(7)
+	ingest.Close()
+	requireRebuilt(t, table, 1)
+	if now := liveFiles(t, table); len(now) != 1 || !bytes.Equal(stored(t, now[0]), want) {
+		t.Errorf("the table has %v, or other bytes", now)
+	}
+}
+
 func deleteKey(t *testing.T, table, key string) {
 	must(startCluster().Client.DeleteRows(t.Context(), &tampv1.DeleteRowsRequest{Table: table, Keys: []*tampv1.KeyRange{{MinKey: []byte(key), MaxKey: []byte(key)}}}))
 }

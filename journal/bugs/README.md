@@ -684,6 +684,7 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 - [Garbage never went on a store that deletes each key slowly](deletes-that-outlast-their-time-limit.md)
 - [A rebuild merged ancestors out of order](a-rebuild-merged-ancestors-out-of-order.md)
 - [A replay did not bring back an ingest that had been merged](a-replay-did-not-bring-back-a-merged-ingest.md)
+- [A replay from Python did not mend its lost file](a-replay-from-python-mended-nothing.md)
 - [A cluster that had never saved a link had no store lease](a-cluster-that-never-saved-had-no-lease.md)
 - [A revoked admin could turn a cut-off cluster's store lease off](a-revoked-admin-could-turn-the-lease-off.md)
 - [A cell whose runs were on disk starved beside workers in backoff](a-cold-cell-starved-beside-a-backoff.md)

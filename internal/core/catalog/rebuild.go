@@ -25,11 +25,16 @@ func (c *Catalog) isRebuild(req *wire.Result) bool {
 }
 
 // differenceFrom says why a file is not shown to have the rows of a lost one, or returns "".
-func differenceFrom(lost, f *File) string {
+// Python's files have no digest, so in Parquet the same size and checksum will do, as they do for a duplicate. In another format,
+// blocks may end in CRC32Cs of their own, and other values then have the same checksum.
+func (t *Table) differenceFrom(lost, f *File) string {
 	both := lost.Flags & f.Flags
+	hasDigests := both&(runstore.HasDigest|runstore.HasColumnDigest) != 0
 	switch {
-	case both&(runstore.HasDigest|runstore.HasColumnDigest) == 0:
+	case !hasDigests && (t.state.Spec.GetFormat() != table.ParquetFormat || both&runstore.HasChecksum == 0):
 		return "there is no digest to compare"
+	case !hasDigests && (f.Bytes != lost.Bytes || f.Checksum != lost.Checksum):
+		return "there is no digest to compare, and the bytes differ"
 	case f.Rows != lost.Rows:
 		return "the row count differs"
 	case f.MinKey != lost.MinKey || f.MaxKey != lost.MaxKey:
@@ -73,7 +78,7 @@ func (c *Catalog) commitRebuild(l *lease, req *wire.Result, from Origin) *wire.O
 	}
 	old, f := lost.file(), run.AppendFiles(nil)[0]
 	exact := req.Rare.GetRebuild() != tampv1.Rebuild_REBUILD_INEXACT
-	switch difference := differenceFrom(old, &f); {
+	switch difference := t.differenceFrom(old, &f); {
 	case from.Counter <= old.Origin.Counter:
 		// The collector keeps ancestors until it has checked the files with later tokens.
 		return c.refuseForGood(l, req, invalid("the lease is older than %q, so begin another", path))
@@ -141,7 +146,7 @@ func (c *Catalog) replayLost(l *lease, req *wire.Result, from Origin) bool {
 	if !c.mayBeReplayOfLost(req) || c.unreadableIndex(t) < 0 || req.Rare.GetColumns() != nil || t.state.NoWrites() != "" || l.checkRefused(req) != nil {
 		return false
 	}
-	matches, files := c.matchGivenUp(t, req, from, func(lost, f *File) bool { return differenceFrom(lost, f) == "" })
+	matches, files := c.matchGivenUp(t, req, from, func(lost, f *File) bool { return t.differenceFrom(lost, f) == "" })
 	difference, alike := t.state.FindProducer(req.Producer).Compare(req.Sequence, c.summaryOf(t, req))
 	if difference != "" {
 		matches = c.matchBeforeDrop(t, req, from)
@@ -259,7 +264,7 @@ func (c *Catalog) mayHaveLostRowsOf(t *Table, req *wire.Result) bool {
 						continue
 					}
 					lost := IsGivenUp(c.GivenUpFiles(), t.state.Path(f.Origin, f.Name))
-					overlapsLost, isThere = overlapsLost || lost, isThere || !lost && differenceFrom(f, &replayed) == ""
+					overlapsLost, isThere = overlapsLost || lost, isThere || !lost && t.differenceFrom(f, &replayed) == ""
 				}
 			}
 			if overlapsLost && !isThere {

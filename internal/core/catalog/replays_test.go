@@ -98,6 +98,18 @@ func TestAReplayThatLacksADroppedColumnTakesThePlaceOfItsLostOriginal(t *testing
 	}
 }
 
+func TestAReplayWithNoDigestTakesThePlaceOfItsLostOriginalOnlyInParquet(t *testing.T) {
+	for format, want := range map[string]tampv1.VerdictKind{table.ParquetFormat: committedKind, "f": usedKind} {
+		c := withFormat(t, wire.Level5, format)
+		c.wantVerdict(t, "the original", c.step(1, "a", withChecksums(7)), committedKind)
+		for path := range c.Table("t").Image().LiveSizes {
+			givenUpFiles.set(c.Catalog, &wire.GivenUpFiles{Hashes: []uint64{HashOfGivenUp(path)}, Unreadable: []*wire.Unreadable{{Table: uint64(c.Table("t").ID()), Files: 1}}})
+		}
+		c.wantVerdict(t, "other bytes", c.step(1, "a", withChecksums(8)), usedKind)
+		c.wantVerdict(t, "its replay", c.step(1, "a", withChecksums(7)), want)
+	}
+}
+
 func TestPublishingEndsEveryIngestThatIsUnderWay(t *testing.T) {
 	c := New(0, 1, nil)
 	applyLines(t, c,
