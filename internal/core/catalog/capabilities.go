@@ -28,11 +28,12 @@ func (c *Catalog) noteNeeds(t *Table, before table.Capabilities) {
 	if now.OfWorkers == before.OfWorkers {
 		return
 	}
-	if now.OfWorkers != "" {
+	needsMore := now.OfWorkers != "" && !t.state.DiffersOnlyByPacks(now.OfWorkers, before.OfWorkers)
+	if needsMore {
 		c.discardStaged(t.merges)
 	}
 	for _, j := range jobsOf(t) {
-		if j.lease != nil && now.OfWorkers != "" && !t.state.DiffersOnlyByPacks(now.OfWorkers, before.OfWorkers) {
+		if j.lease != nil && needsMore {
 			c.abandon(j.lease, &tampv1.ReleaseRequest{Cause: tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK})
 		}
 	}
