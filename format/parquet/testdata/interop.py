@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 import duckdb
+import polars as pl
 import pyarrow as pa  # type: ignore[import-untyped,unused-ignore]
 import pyarrow.parquet as pq  # type: ignore[import-untyped,unused-ignore]
 
@@ -146,6 +147,16 @@ def write(root: Path) -> None:
             "trace": pa.array([rng.randbytes(16).hex() for _ in rows]),
         }
         pq.write_table(pa.table(columns), path, compression="zstd", use_dictionary=False)
+    # These get codes in whole bytes, a dictionary for a time that had none, small pages, and levels as repeats alone.
+    for file, path in enumerate(case("pyarrow-rounds", "at series")):
+        rows = range(file * 60_000, (file + 1) * 60_000)
+        columns = {
+            "at": pa.array([row // 601 for row in rows], pa.timestamp("ms")),
+            "series": pa.array([f"s{row % 601:03}" for row in rows]),
+            "value": pa.array([rng.getrandbits(50) for _ in rows]),
+            "rare": pa.array([rng.random() if rng.random() < 0.01 else None for _ in rows]),
+        }
+        pq.write_table(pa.table(columns), path, compression="zstd", use_dictionary=["series"])
     encodings = {"id": "DELTA_BINARY_PACKED", "i32": "DELTA_BINARY_PACKED", "i64": "DELTA_BINARY_PACKED", "bool": "RLE"}
     encodings |= {"str": "DELTA_BYTE_ARRAY", "fixed": "DELTA_BYTE_ARRAY", "bin": "DELTA_LENGTH_BYTE_ARRAY"}
     encodings |= dict.fromkeys(["f32", "f64", "u32", "u64", "dec38"], "BYTE_STREAM_SPLIT")
@@ -250,6 +261,8 @@ def check(folder: Path) -> None:
     row = f"""sum(hash({", ".join(f'"{name}"' for name in before.columns)})::hugeint), count(*)"""
     # DuckDB cannot read all of this case's inputs.
     assert folder.name == "pyarrow-encodings" or before.aggregate(row).fetchall() == after.aggregate(row).fetchall()
+
+    assert folder.name != "pyarrow-rounds" or pl.read_parquet(outputs[0]).equals(pl.DataFrame(want))
 
     # Statistics that are wrong would make readers skip rows.
     metadata = pq.ParquetFile(outputs[0]).metadata
