@@ -41,6 +41,8 @@ var leftOut = []protoreflect.FullName{
 	"tamp.wire.DiskState.voucher", "tamp.wire.DiskState.kept_vouchers", "tamp.wire.DiskState.growth",
 	"tamp.wire.DiskState.never_ran", "tamp.wire.DiskState.unclaimed",
 	"runstore.Facts.Stacked", "runstore.Facts.Probed", "runstore.Optional.Bounds", "runstore.Optional.Cleared", "runstore.Optional.Folded",
+	// Level 5 added these.
+	"runstore.Successor.Also", "runstore.Successor.Rank",
 	// It is 0 for the first 512 tokens.
 	"tamp.level0.SavedVerdicts.number",
 }
@@ -218,7 +220,11 @@ func (c coverage) addRuns(page string) (described string) {
 			described += line("file", f)
 		}
 	}
-	// The fixtures do not show fields that came later, so those must be zero.
+	return withoutLaterFields(described)
+}
+
+// withoutLaterFields removes those that the fixtures do not show. One that is not zero stays, and so fails the comparison.
+func withoutLaterFields(described string) string {
 	for _, name := range leftOut {
 		if strings.HasPrefix(string(name), "runstore.") {
 			described = regexp.MustCompile(`,"`+string(name.Name())+`":(false|""|0)`).ReplaceAllString(described, "")
@@ -234,5 +240,5 @@ func (c coverage) addGarbage(packed string) string {
 	for from, name := range record.Files {
 		described += line("removed", from, name)
 	}
-	return described
+	return withoutLaterFields(described)
 }

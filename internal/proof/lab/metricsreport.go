@@ -65,7 +65,12 @@ func (b *bench) awaitRest(ctx context.Context) (p progress, err error) {
 		if err != nil {
 			return p, err
 		}
-		if n := total(all, (*tampv1.ShardStatus).GetQuarantinedRuns) + total(all, (*tampv1.ShardStatus).GetHeldFiles); n > 0 {
+		// On separate machines a leader may move while it deletes. Its files are then held for a while, and still count as garbage.
+		n := total(all, (*tampv1.ShardStatus).GetQuarantinedRuns)
+		if b.cluster.local != nil {
+			n += total(all, (*tampv1.ShardStatus).GetHeldFiles)
+		}
+		if n > 0 {
 			return p, fmt.Errorf("%d runs are quarantined or files held; the coordinators' logs say why", n)
 		}
 		if jobs := total(all, committedJobs); jobs != p.jobs {

@@ -43,11 +43,11 @@ func startWorkerProgram(c *cluster, program string, cores int, flags ...string) 
 		return nil, err
 	}
 	cmd := exec.Command(cmp.Or(program, executable), slices.Concat([]string{"worker", "--cluster", strings.Join(c.addresses, ",")}, c.workerLogin.Args(), flags)...)
-	env := os.Environ() // A running cluster's store takes the lab's own keys.
+	cmd.Env = os.Environ() // A running cluster's store takes the lab's own keys.
 	if c.local != nil {
-		env = c.workerCredentials.Env()
+		cmd.Env = c.workerCredentials.Env()
 	}
-	cmd.Env = append(env, local.ChildVariable+"=1", "GOMAXPROCS="+strconv.Itoa(cores), "TMPDIR="+os.TempDir())
+	cmd.Env = append(cmd.Env, local.ChildVariable+"=1", "GOMAXPROCS="+strconv.Itoa(cores), "TMPDIR="+os.TempDir())
 	var log bytes.Buffer
 	cmd.Stderr = &log
 	stdin, err := cmd.StdinPipe()
