@@ -244,7 +244,7 @@ func printWorkers(g *grid, s *tampv1.ClusterStatus) {
 		if w.Blocked {
 			build += " (blocked)"
 		}
-		g.row(w.Name, build, strings.Join(w.Formats, ","), w.Slots, w.IdleSlots, words.Count(w.Jobs), w.Door, fmt.Sprintf("%ds ago", w.SilentMs/1000), w.Tables+"*")
+		g.row(w.Name, build, strings.Join(withoutPackKinds(w.Formats), ","), w.Slots, w.IdleSlots, words.Count(w.Jobs), w.Door, fmt.Sprintf("%ds ago", w.SilentMs/1000), w.Tables+"*")
 	}
 	if unlisted := s.WorkerCount - uint64(len(s.Workers)); unlisted > 0 {
 		g.row("And " + words.Count(unlisted) + " more.")

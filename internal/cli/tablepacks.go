@@ -2,7 +2,10 @@ package cli
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 
+	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -34,4 +37,9 @@ func describePacks(total *tampv1.ShardStatus) string {
 		text += ", kept by " + keeper
 	}
 	return text
+}
+
+// withoutPackKinds leaves out what nearly every worker declares beside each of its formats.
+func withoutPackKinds(kinds []string) []string {
+	return slices.DeleteFunc(slices.Clone(kinds), func(kind string) bool { return strings.HasSuffix(kind, table.PacksCapability) })
 }

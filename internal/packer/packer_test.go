@@ -95,6 +95,7 @@ func TestALoneWriterWaitsForNobodyAndLaterOnesShareAPack(t *testing.T) {
 			files = append(files, begin(t.Context(), &p, &calls, s.file(0, 20-counter, 5)))
 		}
 		calls.Wait()
+		synctest.Wait() // The last upload removes its line only after it has answered.
 		if s.check(t, files...); s.puts != 2 || files[0].Path != files[0].Prefix+"0.sst" || time.Since(began) != 2*latency || len(p.lines) > 0 {
 			t.Errorf("%d puts took %v, the first file is %s, and %d lines are left", s.puts, time.Since(began), files[0].Path, len(p.lines))
 		}

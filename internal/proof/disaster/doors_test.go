@@ -213,7 +213,7 @@ func tryEveryDoor(t *testing.T, state tableState) {
 func travelling(t *testing.T, table *tampv1.Table) *tampv1.Table {
 	const (
 		travels = "spec files runs bytes rows untimed_runs overlaid_rows retention unretained_window_seconds joining " +
-			"format merge_rule policy format_options schema iceberg downsampling safe_defaults"
+			"format merge_rule policy format_options schema iceberg downsampling safe_defaults packs"
 		// These are about one table's own history, files and work.
 		stays = "id version revision incarnation backlog_runs garbage_files garbage_bytes held_files backup_bytes held_by_backup_unix_ms jobs running_jobs " +
 			"merging_paused deleting_paused importing import_name imported_runs unneeded_files borrowed exported downsampling_left ingested_bytes merged_bytes " +

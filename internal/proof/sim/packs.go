@@ -83,7 +83,7 @@ func (u *upload) putOrPack(runs []*tampv1.Run, then func()) {
 		return
 	}
 	if u.packs.gathering[line] = append(waiting, gathered{u, runs, then}); len(waiting) == 0 {
-		u.later(u.between(0, pick(u.world, 20*ms, 300*ms)), func() { u.world.putPack(line) })
+		u.later(u.between(0, pick(u.world, 20*ms, 300*ms)), func() { u.putPack(line) })
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/table"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -196,8 +197,13 @@ func (c *cluster) warn() {
 			warn("Shard %d is slowing grants: %s.", s.Shard, s.Throttled)
 		}
 	}
-	for _, format := range c.unservedFormats() {
-		warn(`Jobs of the format %q are ready, and no worker can take them. Start "tamp worker", or see "tamp status --workers".`, format)
+	unserved := c.unservedFormats()
+	for _, format := range unserved {
+		if plain, packed := strings.CutSuffix(format, table.PacksCapability); !packed {
+			warn(`Jobs of the format %q are ready, and no worker can take them. Start "tamp worker", or see "tamp status --workers".`, format)
+		} else if !slices.Contains(unserved, plain) {
+			warn(`Jobs of the format %q are ready in tables with packs, and no worker that reads packs can take them. Start this release's "tamp worker".`, plain)
+		}
 	}
 	c.Warnings = append(c.Warnings, heldBackWarnings(c.HeldBackTables)...)
 	if c.Balancer.Paused {
