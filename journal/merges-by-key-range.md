@@ -66,6 +66,9 @@ The checker found one more fault. A leader that had been paused for ten minutes 
 
 A run on a small disk found another. A narrowed job's halves inherited its refusals, and were split again without being tried: ten files took 41 attempts and were fetched 9.7 times. They now take 9, and are fetched twice.
 
+A test as a user found a third, which the rule of open tokens had missed. After a cold start, `tamp verify` called staged files unknown, since it never asked whether a token was open.
+An operator who deleted them, as the manual advises, had the swap list missing files. The inputs were held, so a rebuild mended the table. Verify now leaves out the files of staged slices and of running jobs.
+
 [Late rows](late-rows.md) needed something else again.
 
 ### Planted bugs

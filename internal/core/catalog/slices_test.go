@@ -292,3 +292,16 @@ func TestAnyLogWithSlicesAppliesAlikeOnEveryReplica(t *testing.T) {
 		t.Error("no seed swapped several slices")
 	}
 }
+
+// An operator may delete what is unknown. After a cold start, that is every upload of an earlier token which no table lists.
+func TestAStagedFileIsNeverCalledUnknown(t *testing.T) {
+	t.Parallel()
+	const running, stray = "tamp/00000001/64/3-y", "tamp/00000001/64/1-stray"
+	c := slicedUpTo(t, firstSlice, secondGrant)
+	c.spareUploads()
+	for uncommitted, want := range map[bool][]string{false: {stray}, true: {running, stray}} {
+		if unknown := c.Unknown(64, []string{stagedPath, running, stray}, uncommitted)(); !slices.Equal(unknown, want) {
+			t.Errorf("with uncommitted uploads (%t), %v are unknown", uncommitted, unknown)
+		}
+	}
+}

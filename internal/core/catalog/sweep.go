@@ -41,7 +41,16 @@ func (c *Catalog) Unknown(table TableID, paths []string, uncommitted bool) func(
 	if image == nil {
 		return func() []string { return paths }
 	}
-	doubted := c.doubtedTokens()
+	// A merge may outlast a cold start, and then list the files of a token from before it.
+	doubted, mayBeListed := c.doubtedTokens(), map[uint64]bool{}
+	for counter := range c.stagedTokens {
+		mayBeListed[counter] = true
+	}
+	for l := range c.leases.all {
+		if l.job != nil && !uncommitted {
+			mayBeListed[l.counter] = true
+		}
+	}
 	return func() []string {
 		// A path under a token of this epoch is live, garbage, an orphan or still being written.
 		doubtful := map[rules.ObjectName]bool{}
@@ -49,6 +58,9 @@ func (c *Catalog) Unknown(table TableID, paths []string, uncommitted bool) func(
 		for _, path := range paths {
 			n, ok := rules.ParsePath(root, path)
 			ok = ok && n.Table == table
+			if ok && n.Incarnation == incarnation && mayBeListed[n.Counter] {
+				continue
+			}
 			if uncommitted || !ok || n.Incarnation != incarnation || !issued.Has(n.Counter) || doubted.Has(n.Counter) {
 				unknown, doubtful[n] = append(unknown, path), true
 			}
