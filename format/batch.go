@@ -118,20 +118,23 @@ func (q *queue) drain() []*Entry {
 // batching makes batches for a Reader that has none.
 type batching struct {
 	Reader
+	// row is the same for each call, since a reader may reuse what it put there.
+	row   Row
 	ended bool
 }
 
 func (r *batching) NextRows(into *Batch) error {
 	rows, copies := into.Rows[:0], into.Bytes[:0]
 	for !r.ended && len(rows) < cap(rows) && len(copies) < batchBytes/2 {
-		row := &append(rows, Entry{})[len(rows)].Row
-		if err := r.Next(row); err == io.EOF { //nolint:errorlint // An EOF that is wrapped means a file cut short.
+		if err := r.Next(&r.row); err == io.EOF { //nolint:errorlint // An EOF that is wrapped means a file cut short.
 			r.ended = true
 			break
 		} else if err != nil {
 			return err
 		}
-		rows, copies = rows[:len(rows)+1], append(slices.Grow(copies, len(row.Key)+keyPadding), row.Key...)
+		rows = append(rows, Entry{Row: r.row})
+		row := &rows[len(rows)-1].Row
+		copies = append(slices.Grow(copies, len(row.Key)+keyPadding), row.Key...)
 		row.Key = copies[len(copies)-len(row.Key):]
 		if len(row.Value) > maxCopiedValueBytes {
 			break

@@ -54,6 +54,10 @@ type BlockWriter interface {
 	AddBlock(block *Block, stored StoredBlock) (added bool, err error)
 }
 
+// Copying is quicker than one connection to a distant store. So a job that has copied this many more blocks than it has decoded
+// would leave its core idle for most of the time.
+const copiesToShareCore = 32
+
 // copyOrDecode deals with a winner that stands before a block. Either it copies the block and moves on, or it reads the first row.
 //
 // It goes by the other runs' next keys, and not by their blocks' ranges. A file's late rows all sort into its first block,
@@ -71,6 +75,7 @@ func (m *merge) copyOrDecode(tree *tournament) error {
 		}
 	}
 	if !copied {
+		m.copiesAhead--
 		if err := c.decodeBlock(); err != nil {
 			return c.in.blame(err)
 		}
@@ -78,6 +83,9 @@ func (m *merge) copyOrDecode(tree *tournament) error {
 	}
 	if err := c.passBlock(); err != nil {
 		return c.in.blame(err)
+	}
+	if m.copiesAhead++; m.copiesAhead == copiesToShareCore {
+		m.task.ShareCore()
 	}
 	tree.rebase()
 	if err := c.next(); err != nil {

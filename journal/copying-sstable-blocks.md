@@ -58,6 +58,9 @@ Zstandard is smaller still, but an engine may have been built without it, so tha
 **Copying.** A real worker takes 4 to 5 s a GB. In its profile, system calls are 28%, mostly for sockets, since it reads each byte twice (once to check the output before the inputs are deleted) and writes it once. Checksums are 12%.
 Those two, with one copy, are the limit: about 2 s a GB. All its copies are 13%, and page faults 15%, which come from a new process growing its heap.
 
+A job that copies is quicker than its one connection, so it gives up its turn at a core. With one worker on one core and 24 jobs of about 40 MB on the model of S3, the last commit came after 3.1, 2.9 and 4.0 s, against 7.5, 4.5 and 3.1 s without that.
+The ranges overlap, so this shows no certain gain.
+
 **Overlapping files.** Without the harder compression, Snappy is 31% of the merge, the row digest 13% and checksums 2%. So the limit is 2.2 times away, and 1.7 times with it. The rest is spread over building each key, checking its order and encoding it again, and no part is over 10%.
 A Snappy encoder that knew where rows begin was worked out on paper. It would be quicker, but its files about 7% larger than the inputs on this data, so it was not built.
 

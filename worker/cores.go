@@ -51,14 +51,23 @@ func (c *Config) cores() int {
 // the cores would end together, and then all wait for the store. Call done before the last upload. It may be called again.
 func (t *Task) Compute(ctx context.Context) (done func()) {
 	t.stages.enter(waitingForCore)
-	hasTurn := t.awaitTurn(ctx)
+	endTurn := func() {}
+	if t.awaitTurn(ctx) {
+		endTurn = sync.OnceFunc(func() { <-t.turns })
+		t.endTurn.Store(&endTurn)
+	}
 	t.stages.enter(computing)
 	return sync.OnceFunc(func() {
 		t.stages.enter(finishing)
-		if hasTurn {
-			<-t.turns
-		}
+		endTurn()
 	})
+}
+
+// ShareCore lets another job have the core that [Task.Compute] took. It is for a job that turns out to wait mostly for the store.
+func (t *Task) ShareCore() {
+	if end := t.endTurn.Load(); end != nil {
+		(*end)()
+	}
 }
 
 func (t *Task) awaitTurn(ctx context.Context) (hasTurn bool) {

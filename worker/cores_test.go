@@ -51,3 +51,16 @@ func TestLargeJobsTakeTurnsButNotForEver(t *testing.T) {
 		}
 	})
 }
+
+func TestAJobThatSharesItsCoreEndsOnlyItsOwnTurn(t *testing.T) {
+	turns, job := make(chan struct{}, 1), &tampv1.Job{Inputs: []*tampv1.Run{{Files: []*tampv1.File{{Bytes: 1 << 30}}}}}
+	copying, next := &Task{Job: job, turns: turns}, &Task{Job: job, turns: turns}
+	done := copying.Compute(t.Context())
+	if copying.ShareCore(); len(turns) != 0 {
+		t.Fatal("the job kept its turn")
+	}
+	next.Compute(t.Context())
+	if done(); len(turns) != 1 {
+		t.Fatal("the job ended another's turn")
+	}
+}

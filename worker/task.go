@@ -26,7 +26,9 @@ type Task struct {
 	memory *memory
 	disk   *diskUse
 	turns  chan struct{}
-	packed map[string]*packedInput
+	// endTurn is that of the last turn that the task took.
+	endTurn atomic.Pointer[func()]
+	packed  map[string]*packedInput
 	// stages is nil unless the worker logs at the debug level.
 	stages *stages
 	// outage is kept because a format's library may hide a failed read, or report it as a damaged file.
