@@ -45,5 +45,8 @@ That happens at most once in each delete delay, and changes no check.
 
 After a burst of 5 s, with a delay of 1 s, the last garbage went 2.6 s after the last commit. Beyond the delay, two chores rest for up to 0.4 and 0.5 s, and the link and the deletes take the remainder. Shorter rests would cost every idle shard CPU.
 
+`burst --jobs 4000 --worker-processes 4` alternated on eight cores of a busy machine. The last garbage went 3.6 / 4.3 / 5.0 s after the last commit, and without the change 6.0 / 6.3 / 4.1 s. So the wait is shorter, and not gone.
+In one more run, of 4.1 s, the last condemnation came about 2.6 s after the last commit. The shards that finished last had asked for their links, and spent the other 1.5 s checking and deleting in a busy `tamp store`. Why condemning took 1.6 s longer than the delay was not traced.
+
 **A wrong guess:** that ten jobs would do as the least burst. The quietest of 24 shards decides when all garbage has gone, and it often has fewer. That run took 6.7 s.
 A shard whose last job is a lone one still waits for its next link, which is probably why two other runs took 4.2 s.
