@@ -32,6 +32,8 @@ const (
 	linesTable = "lines"
 	// Its files are too large for one request to the store.
 	largeTable = "large"
+	// Its keys rise, but for a few late ones, so its merges copy most of their blocks.
+	risingTable = "rising"
 	// Its cells are many times the size of a job, so they merge in parts.
 	partsTable = "parts"
 	// Until the load ends, some of its files have a flipped bit.
@@ -114,6 +116,9 @@ func (r *run) planSideTables() {
 			erased.spec.Policy.TargetFileBytes = 32 << 10
 		}
 	}
+	rising := add(risingTable, 5*often, (*sideTable).writeRising)
+	rising.leastCommits, rising.spec.Policy.Layout = 8, &tampv1.Layout{BlockBytes: new(uint64(1 << 10))}
+	rising.spec.Policy.TargetFileBytes = 64 << 10
 }
 
 // isOf reports whether a table's name is that of a side table of one of these kinds.
@@ -218,6 +223,16 @@ func (t *sideTable) writeLarge(ctx context.Context) error {
 
 func (t *sideTable) writeWide(ctx context.Context) error {
 	return t.write(ctx, t.store, 0, t.rows(100, 3000, 48))
+}
+
+// writeRising writes the next hundred keys, and replaces or deletes one earlier key.
+func (t *sideTable) writeRising(ctx context.Context) error {
+	const count = 100
+	rows := append(t.rows(1, (t.commits+1)*count, 48), make([]format.Row, count)...)
+	for i := range count {
+		rows[1+i] = format.Row{Key: fmt.Appendf(nil, "%06d", (t.commits+1)*count+i), Value: t.noise(48)}
+	}
+	return t.write(ctx, t.store, 0, rows)
 }
 
 // writeDamaged flips a bit in one upload of eight, after its writer has taken its checksum.
