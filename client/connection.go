@@ -56,6 +56,7 @@ type connection struct {
 	made     time.Time
 	// failure is that of the connection before, until this one has connected. dropped is its own, once that has ended it.
 	failure, dropped atomic.Pointer[failure]
+	listings         listingStreams
 }
 
 func (config Config) dial(address string) (*node, error) {

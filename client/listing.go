@@ -102,8 +102,10 @@ func (s *Snapshot) Close() { s.close() }
 // It takes no pin, so its files are safe only for the cluster's delete delay.
 func (c *Client) List(ctx context.Context, request *tampv1.ListFilesRequest) (*tampv1.Listing, error) {
 	var whole *tampv1.Listing
-	err := c.retryListing(ctx, func(ctx context.Context, n *node, heard func()) error {
-		whole = nil
+	err := c.retryListing(ctx, func(ctx context.Context, n *node, heard func()) (err error) {
+		if whole, err = c.listSmall(ctx, n, c.withReadsPacks(request)); whole != nil || err != nil {
+			return err
+		}
 		return receiveListing(ctx, n, c.withReadsPacks(request), heard, func(part *tampv1.Listing) error {
 			if whole == nil {
 				whole = part

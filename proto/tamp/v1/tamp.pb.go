@@ -2818,7 +2818,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x11JOB_STATE_RUNNING\x10\x01\x12\x15\n" +
 	"\x11JOB_STATE_WAITING\x10\x02\x12\x19\n" +
 	"\x15JOB_STATE_QUARANTINED\x10\x03\x12\x17\n" +
-	"\x13JOB_STATE_SUSPECTED\x10\x042\xef\x1a\n" +
+	"\x13JOB_STATE_SUSPECTED\x10\x042\xac\x1b\n" +
 	"\x04Tamp\x12@\n" +
 	"\aSession\x12\x17.tamp.v1.SessionRequest\x1a\x18.tamp.v1.SessionResponse(\x010\x01\x12:\n" +
 	"\vBeginIngest\x12\x1b.tamp.v1.BeginIngestRequest\x1a\x0e.tamp.v1.Lease\x12*\n" +
@@ -2830,7 +2830,8 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\aRelease\x12\x17.tamp.v1.ReleaseRequest\x1a\x10.tamp.v1.Verdict\x126\n" +
 	"\x05Batch\x12\x15.tamp.v1.BatchRequest\x1a\x16.tamp.v1.BatchResponse\x12O\n" +
 	"\fCheckOutputs\x12\x1c.tamp.v1.CheckOutputsRequest\x1a\x1d.tamp.v1.CheckOutputsResponse(\x010\x01\x12:\n" +
-	"\tListFiles\x12\x19.tamp.v1.ListFilesRequest\x1a\x10.tamp.v1.Listing0\x01\x12>\n" +
+	"\tListFiles\x12\x19.tamp.v1.ListFilesRequest\x1a\x10.tamp.v1.Listing0\x01\x12;\n" +
+	"\bListMany\x12\x19.tamp.v1.ListFilesRequest\x1a\x10.tamp.v1.Listing(\x010\x01\x12>\n" +
 	"\fBeginEdition\x12\x1c.tamp.v1.BeginEditionRequest\x1a\x10.tamp.v1.Edition\x12?\n" +
 	"\bGetTable\x12\x18.tamp.v1.GetTableRequest\x1a\x19.tamp.v1.GetTableResponse\x12:\n" +
 	"\vCreateTable\x12\x1b.tamp.v1.CreateTableRequest\x1a\x0e.tamp.v1.Table\x128\n" +
@@ -3066,105 +3067,107 @@ var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	5,   // 48: tamp.v1.Tamp.Batch:input_type -> tamp.v1.BatchRequest
 	62,  // 49: tamp.v1.Tamp.CheckOutputs:input_type -> tamp.v1.CheckOutputsRequest
 	7,   // 50: tamp.v1.Tamp.ListFiles:input_type -> tamp.v1.ListFilesRequest
-	63,  // 51: tamp.v1.Tamp.BeginEdition:input_type -> tamp.v1.BeginEditionRequest
-	10,  // 52: tamp.v1.Tamp.GetTable:input_type -> tamp.v1.GetTableRequest
-	12,  // 53: tamp.v1.Tamp.CreateTable:input_type -> tamp.v1.CreateTableRequest
-	13,  // 54: tamp.v1.Tamp.AlterTable:input_type -> tamp.v1.AlterTableRequest
-	64,  // 55: tamp.v1.Tamp.GetSchema:input_type -> tamp.v1.GetSchemaRequest
-	65,  // 56: tamp.v1.Tamp.PruneFiles:input_type -> tamp.v1.PruneFilesRequest
-	66,  // 57: tamp.v1.Tamp.DeclareSchema:input_type -> tamp.v1.DeclareSchemaRequest
-	67,  // 58: tamp.v1.Tamp.DeleteRows:input_type -> tamp.v1.DeleteRowsRequest
-	68,  // 59: tamp.v1.Tamp.ListDeletions:input_type -> tamp.v1.ListDeletionsRequest
-	69,  // 60: tamp.v1.Tamp.CancelDeletion:input_type -> tamp.v1.CancelDeletionRequest
-	15,  // 61: tamp.v1.Tamp.DropTable:input_type -> tamp.v1.DropTableRequest
-	16,  // 62: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
-	18,  // 63: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
-	21,  // 64: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
-	24,  // 65: tamp.v1.Tamp.FindUnknown:input_type -> tamp.v1.FindUnknownRequest
-	70,  // 66: tamp.v1.Tamp.TraceFile:input_type -> tamp.v1.TraceFileRequest
-	22,  // 67: tamp.v1.Tamp.FindObject:input_type -> tamp.v1.FindObjectRequest
-	71,  // 68: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
-	72,  // 69: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
-	73,  // 70: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
-	74,  // 71: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
-	75,  // 72: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
-	76,  // 73: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
-	77,  // 74: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
-	78,  // 75: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
-	79,  // 76: tamp.v1.Tamp.ListHeldBackups:input_type -> tamp.v1.ListHeldBackupsRequest
-	80,  // 77: tamp.v1.Tamp.KeepBackup:input_type -> tamp.v1.KeepBackupRequest
-	81,  // 78: tamp.v1.Tamp.DeleteBackup:input_type -> tamp.v1.DeleteBackupRequest
-	26,  // 79: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
-	29,  // 80: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
-	27,  // 81: tamp.v1.Tamp.FinishUpgrade:input_type -> tamp.v1.FinishUpgradeRequest
-	30,  // 82: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
-	82,  // 83: tamp.v1.Tamp.Takeover:input_type -> tamp.v1.TakeoverRequest
-	83,  // 84: tamp.v1.Tamp.CheckRestore:input_type -> tamp.v1.CheckRestoreRequest
-	84,  // 85: tamp.v1.Tamp.CheckClone:input_type -> tamp.v1.CheckCloneRequest
-	85,  // 86: tamp.v1.Tamp.Salvage:input_type -> tamp.v1.SalvageRequest
-	86,  // 87: tamp.v1.Tamp.CountEarlierUploads:input_type -> tamp.v1.EarlierUploadsRequest
-	87,  // 88: tamp.v1.Tamp.CheckStore:input_type -> tamp.v1.CheckStoreRequest
-	88,  // 89: tamp.v1.Tamp.AddNodes:input_type -> tamp.v1.AddNodesRequest
-	89,  // 90: tamp.v1.Tamp.RemoveNodes:input_type -> tamp.v1.RemoveNodesRequest
-	90,  // 91: tamp.v1.Tamp.ListAddresses:input_type -> tamp.v1.ListAddressesRequest
-	31,  // 92: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
-	32,  // 93: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
-	2,   // 94: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
-	41,  // 95: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
-	41,  // 96: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
-	41,  // 97: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
-	42,  // 98: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
-	42,  // 99: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
-	42,  // 100: tamp.v1.Tamp.ClaimKey:output_type -> tamp.v1.Verdict
-	42,  // 101: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
-	6,   // 102: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
-	91,  // 103: tamp.v1.Tamp.CheckOutputs:output_type -> tamp.v1.CheckOutputsResponse
-	8,   // 104: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
-	92,  // 105: tamp.v1.Tamp.BeginEdition:output_type -> tamp.v1.Edition
-	11,  // 106: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
-	45,  // 107: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
-	45,  // 108: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
-	93,  // 109: tamp.v1.Tamp.GetSchema:output_type -> tamp.v1.TableSchema
-	94,  // 110: tamp.v1.Tamp.PruneFiles:output_type -> tamp.v1.PruneFilesResponse
-	93,  // 111: tamp.v1.Tamp.DeclareSchema:output_type -> tamp.v1.TableSchema
-	95,  // 112: tamp.v1.Tamp.DeleteRows:output_type -> tamp.v1.Deletion
-	96,  // 113: tamp.v1.Tamp.ListDeletions:output_type -> tamp.v1.DeletionList
-	95,  // 114: tamp.v1.Tamp.CancelDeletion:output_type -> tamp.v1.Deletion
-	45,  // 115: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
-	17,  // 116: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
-	20,  // 117: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
-	45,  // 118: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
-	25,  // 119: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
-	97,  // 120: tamp.v1.Tamp.TraceFile:output_type -> tamp.v1.FileTrace
-	23,  // 121: tamp.v1.Tamp.FindObject:output_type -> tamp.v1.FindObjectResponse
-	98,  // 122: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
-	99,  // 123: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
-	45,  // 124: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
-	100, // 125: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
-	101, // 126: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
-	101, // 127: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
-	102, // 128: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
-	103, // 129: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
-	104, // 130: tamp.v1.Tamp.ListHeldBackups:output_type -> tamp.v1.HeldBackups
-	103, // 131: tamp.v1.Tamp.KeepBackup:output_type -> tamp.v1.Backup
-	103, // 132: tamp.v1.Tamp.DeleteBackup:output_type -> tamp.v1.Backup
-	105, // 133: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
-	60,  // 134: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
-	28,  // 135: tamp.v1.Tamp.FinishUpgrade:output_type -> tamp.v1.FinishUpgradeResponse
-	105, // 136: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
-	106, // 137: tamp.v1.Tamp.Takeover:output_type -> tamp.v1.TakeoverReport
-	107, // 138: tamp.v1.Tamp.CheckRestore:output_type -> tamp.v1.RestorePlan
-	108, // 139: tamp.v1.Tamp.CheckClone:output_type -> tamp.v1.ClonePlan
-	109, // 140: tamp.v1.Tamp.Salvage:output_type -> tamp.v1.SalvageReport
-	110, // 141: tamp.v1.Tamp.CountEarlierUploads:output_type -> tamp.v1.EarlierUploads
-	111, // 142: tamp.v1.Tamp.CheckStore:output_type -> tamp.v1.StoreCheck
-	112, // 143: tamp.v1.Tamp.AddNodes:output_type -> tamp.v1.Placement
-	112, // 144: tamp.v1.Tamp.RemoveNodes:output_type -> tamp.v1.Placement
-	113, // 145: tamp.v1.Tamp.ListAddresses:output_type -> tamp.v1.AddressList
-	105, // 146: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
-	114, // 147: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
-	94,  // [94:148] is the sub-list for method output_type
-	40,  // [40:94] is the sub-list for method input_type
+	7,   // 51: tamp.v1.Tamp.ListMany:input_type -> tamp.v1.ListFilesRequest
+	63,  // 52: tamp.v1.Tamp.BeginEdition:input_type -> tamp.v1.BeginEditionRequest
+	10,  // 53: tamp.v1.Tamp.GetTable:input_type -> tamp.v1.GetTableRequest
+	12,  // 54: tamp.v1.Tamp.CreateTable:input_type -> tamp.v1.CreateTableRequest
+	13,  // 55: tamp.v1.Tamp.AlterTable:input_type -> tamp.v1.AlterTableRequest
+	64,  // 56: tamp.v1.Tamp.GetSchema:input_type -> tamp.v1.GetSchemaRequest
+	65,  // 57: tamp.v1.Tamp.PruneFiles:input_type -> tamp.v1.PruneFilesRequest
+	66,  // 58: tamp.v1.Tamp.DeclareSchema:input_type -> tamp.v1.DeclareSchemaRequest
+	67,  // 59: tamp.v1.Tamp.DeleteRows:input_type -> tamp.v1.DeleteRowsRequest
+	68,  // 60: tamp.v1.Tamp.ListDeletions:input_type -> tamp.v1.ListDeletionsRequest
+	69,  // 61: tamp.v1.Tamp.CancelDeletion:input_type -> tamp.v1.CancelDeletionRequest
+	15,  // 62: tamp.v1.Tamp.DropTable:input_type -> tamp.v1.DropTableRequest
+	16,  // 63: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
+	18,  // 64: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
+	21,  // 65: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
+	24,  // 66: tamp.v1.Tamp.FindUnknown:input_type -> tamp.v1.FindUnknownRequest
+	70,  // 67: tamp.v1.Tamp.TraceFile:input_type -> tamp.v1.TraceFileRequest
+	22,  // 68: tamp.v1.Tamp.FindObject:input_type -> tamp.v1.FindObjectRequest
+	71,  // 69: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
+	72,  // 70: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
+	73,  // 71: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
+	74,  // 72: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
+	75,  // 73: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
+	76,  // 74: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
+	77,  // 75: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
+	78,  // 76: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
+	79,  // 77: tamp.v1.Tamp.ListHeldBackups:input_type -> tamp.v1.ListHeldBackupsRequest
+	80,  // 78: tamp.v1.Tamp.KeepBackup:input_type -> tamp.v1.KeepBackupRequest
+	81,  // 79: tamp.v1.Tamp.DeleteBackup:input_type -> tamp.v1.DeleteBackupRequest
+	26,  // 80: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
+	29,  // 81: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
+	27,  // 82: tamp.v1.Tamp.FinishUpgrade:input_type -> tamp.v1.FinishUpgradeRequest
+	30,  // 83: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
+	82,  // 84: tamp.v1.Tamp.Takeover:input_type -> tamp.v1.TakeoverRequest
+	83,  // 85: tamp.v1.Tamp.CheckRestore:input_type -> tamp.v1.CheckRestoreRequest
+	84,  // 86: tamp.v1.Tamp.CheckClone:input_type -> tamp.v1.CheckCloneRequest
+	85,  // 87: tamp.v1.Tamp.Salvage:input_type -> tamp.v1.SalvageRequest
+	86,  // 88: tamp.v1.Tamp.CountEarlierUploads:input_type -> tamp.v1.EarlierUploadsRequest
+	87,  // 89: tamp.v1.Tamp.CheckStore:input_type -> tamp.v1.CheckStoreRequest
+	88,  // 90: tamp.v1.Tamp.AddNodes:input_type -> tamp.v1.AddNodesRequest
+	89,  // 91: tamp.v1.Tamp.RemoveNodes:input_type -> tamp.v1.RemoveNodesRequest
+	90,  // 92: tamp.v1.Tamp.ListAddresses:input_type -> tamp.v1.ListAddressesRequest
+	31,  // 93: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
+	32,  // 94: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
+	2,   // 95: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
+	41,  // 96: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
+	41,  // 97: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
+	41,  // 98: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
+	42,  // 99: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
+	42,  // 100: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
+	42,  // 101: tamp.v1.Tamp.ClaimKey:output_type -> tamp.v1.Verdict
+	42,  // 102: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
+	6,   // 103: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
+	91,  // 104: tamp.v1.Tamp.CheckOutputs:output_type -> tamp.v1.CheckOutputsResponse
+	8,   // 105: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
+	8,   // 106: tamp.v1.Tamp.ListMany:output_type -> tamp.v1.Listing
+	92,  // 107: tamp.v1.Tamp.BeginEdition:output_type -> tamp.v1.Edition
+	11,  // 108: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
+	45,  // 109: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
+	45,  // 110: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
+	93,  // 111: tamp.v1.Tamp.GetSchema:output_type -> tamp.v1.TableSchema
+	94,  // 112: tamp.v1.Tamp.PruneFiles:output_type -> tamp.v1.PruneFilesResponse
+	93,  // 113: tamp.v1.Tamp.DeclareSchema:output_type -> tamp.v1.TableSchema
+	95,  // 114: tamp.v1.Tamp.DeleteRows:output_type -> tamp.v1.Deletion
+	96,  // 115: tamp.v1.Tamp.ListDeletions:output_type -> tamp.v1.DeletionList
+	95,  // 116: tamp.v1.Tamp.CancelDeletion:output_type -> tamp.v1.Deletion
+	45,  // 117: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
+	17,  // 118: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
+	20,  // 119: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
+	45,  // 120: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
+	25,  // 121: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
+	97,  // 122: tamp.v1.Tamp.TraceFile:output_type -> tamp.v1.FileTrace
+	23,  // 123: tamp.v1.Tamp.FindObject:output_type -> tamp.v1.FindObjectResponse
+	98,  // 124: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
+	99,  // 125: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
+	45,  // 126: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
+	100, // 127: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
+	101, // 128: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
+	101, // 129: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
+	102, // 130: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
+	103, // 131: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
+	104, // 132: tamp.v1.Tamp.ListHeldBackups:output_type -> tamp.v1.HeldBackups
+	103, // 133: tamp.v1.Tamp.KeepBackup:output_type -> tamp.v1.Backup
+	103, // 134: tamp.v1.Tamp.DeleteBackup:output_type -> tamp.v1.Backup
+	105, // 135: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
+	60,  // 136: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
+	28,  // 137: tamp.v1.Tamp.FinishUpgrade:output_type -> tamp.v1.FinishUpgradeResponse
+	105, // 138: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
+	106, // 139: tamp.v1.Tamp.Takeover:output_type -> tamp.v1.TakeoverReport
+	107, // 140: tamp.v1.Tamp.CheckRestore:output_type -> tamp.v1.RestorePlan
+	108, // 141: tamp.v1.Tamp.CheckClone:output_type -> tamp.v1.ClonePlan
+	109, // 142: tamp.v1.Tamp.Salvage:output_type -> tamp.v1.SalvageReport
+	110, // 143: tamp.v1.Tamp.CountEarlierUploads:output_type -> tamp.v1.EarlierUploads
+	111, // 144: tamp.v1.Tamp.CheckStore:output_type -> tamp.v1.StoreCheck
+	112, // 145: tamp.v1.Tamp.AddNodes:output_type -> tamp.v1.Placement
+	112, // 146: tamp.v1.Tamp.RemoveNodes:output_type -> tamp.v1.Placement
+	113, // 147: tamp.v1.Tamp.ListAddresses:output_type -> tamp.v1.AddressList
+	105, // 148: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
+	114, // 149: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
+	95,  // [95:150] is the sub-list for method output_type
+	40,  // [40:95] is the sub-list for method input_type
 	40,  // [40:40] is the sub-list for extension type_name
 	40,  // [40:40] is the sub-list for extension extendee
 	0,   // [0:40] is the sub-list for field type_name

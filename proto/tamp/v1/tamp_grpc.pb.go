@@ -30,6 +30,7 @@ const (
 	Tamp_Batch_FullMethodName               = "/tamp.v1.Tamp/Batch"
 	Tamp_CheckOutputs_FullMethodName        = "/tamp.v1.Tamp/CheckOutputs"
 	Tamp_ListFiles_FullMethodName           = "/tamp.v1.Tamp/ListFiles"
+	Tamp_ListMany_FullMethodName            = "/tamp.v1.Tamp/ListMany"
 	Tamp_BeginEdition_FullMethodName        = "/tamp.v1.Tamp/BeginEdition"
 	Tamp_GetTable_FullMethodName            = "/tamp.v1.Tamp/GetTable"
 	Tamp_CreateTable_FullMethodName         = "/tamp.v1.Tamp/CreateTable"
@@ -99,6 +100,10 @@ type TampClient interface {
 	CheckOutputs(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[CheckOutputsRequest, CheckOutputsResponse], error)
 	// Streams one version of a table, which includes everything acknowledged before the call.
 	ListFiles(ctx context.Context, in *ListFilesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Listing], error)
+	// Saves a reader that lists often the cost of a call for each listing. Each request gets one answer, in order: the whole
+	// listing, or one without a table, which means "use ListFiles". That is the answer if the listing has over 32 KiB, or if
+	// the request sets follow, since, backup or at. An error ends the stream, and is the one that ListFiles would give.
+	ListMany(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ListFilesRequest, Listing], error)
 	// For an Iceberg catalog. It needs the store.
 	BeginEdition(ctx context.Context, in *BeginEditionRequest, opts ...grpc.CallOption) (*Edition, error)
 	GetTable(ctx context.Context, in *GetTableRequest, opts ...grpc.CallOption) (*GetTableResponse, error)
@@ -309,6 +314,19 @@ func (c *tampClient) ListFiles(ctx context.Context, in *ListFilesRequest, opts .
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Tamp_ListFilesClient = grpc.ServerStreamingClient[Listing]
 
+func (c *tampClient) ListMany(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ListFilesRequest, Listing], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Tamp_ServiceDesc.Streams[3], Tamp_ListMany_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ListFilesRequest, Listing]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Tamp_ListManyClient = grpc.BidiStreamingClient[ListFilesRequest, Listing]
+
 func (c *tampClient) BeginEdition(ctx context.Context, in *BeginEditionRequest, opts ...grpc.CallOption) (*Edition, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Edition)
@@ -421,7 +439,7 @@ func (c *tampClient) DropTable(ctx context.Context, in *DropTableRequest, opts .
 
 func (c *tampClient) ListTables(ctx context.Context, in *ListTablesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ListTablesResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Tamp_ServiceDesc.Streams[3], Tamp_ListTables_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Tamp_ServiceDesc.Streams[4], Tamp_ListTables_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -500,7 +518,7 @@ func (c *tampClient) Import(ctx context.Context, in *ImportRequest, opts ...grpc
 
 func (c *tampClient) ListUnneeded(ctx context.Context, in *ListUnneededRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Unneeded], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Tamp_ServiceDesc.Streams[4], Tamp_ListUnneeded_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Tamp_ServiceDesc.Streams[5], Tamp_ListUnneeded_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -781,6 +799,10 @@ type TampServer interface {
 	CheckOutputs(grpc.BidiStreamingServer[CheckOutputsRequest, CheckOutputsResponse]) error
 	// Streams one version of a table, which includes everything acknowledged before the call.
 	ListFiles(*ListFilesRequest, grpc.ServerStreamingServer[Listing]) error
+	// Saves a reader that lists often the cost of a call for each listing. Each request gets one answer, in order: the whole
+	// listing, or one without a table, which means "use ListFiles". That is the answer if the listing has over 32 KiB, or if
+	// the request sets follow, since, backup or at. An error ends the stream, and is the one that ListFiles would give.
+	ListMany(grpc.BidiStreamingServer[ListFilesRequest, Listing]) error
 	// For an Iceberg catalog. It needs the store.
 	BeginEdition(context.Context, *BeginEditionRequest) (*Edition, error)
 	GetTable(context.Context, *GetTableRequest) (*GetTableResponse, error)
@@ -898,6 +920,9 @@ func (UnimplementedTampServer) CheckOutputs(grpc.BidiStreamingServer[CheckOutput
 }
 func (UnimplementedTampServer) ListFiles(*ListFilesRequest, grpc.ServerStreamingServer[Listing]) error {
 	return status.Error(codes.Unimplemented, "method ListFiles not implemented")
+}
+func (UnimplementedTampServer) ListMany(grpc.BidiStreamingServer[ListFilesRequest, Listing]) error {
+	return status.Error(codes.Unimplemented, "method ListMany not implemented")
 }
 func (UnimplementedTampServer) BeginEdition(context.Context, *BeginEditionRequest) (*Edition, error) {
 	return nil, status.Error(codes.Unimplemented, "method BeginEdition not implemented")
@@ -1217,6 +1242,13 @@ func _Tamp_ListFiles_Handler(srv interface{}, stream grpc.ServerStream) error {
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Tamp_ListFilesServer = grpc.ServerStreamingServer[Listing]
+
+func _Tamp_ListMany_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(TampServer).ListMany(&grpc.GenericServerStream[ListFilesRequest, Listing]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Tamp_ListManyServer = grpc.BidiStreamingServer[ListFilesRequest, Listing]
 
 func _Tamp_BeginEdition_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(BeginEditionRequest)
@@ -2199,6 +2231,12 @@ var Tamp_ServiceDesc = grpc.ServiceDesc{
 			StreamName:    "ListFiles",
 			Handler:       _Tamp_ListFiles_Handler,
 			ServerStreams: true,
+		},
+		{
+			StreamName:    "ListMany",
+			Handler:       _Tamp_ListMany_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
 		},
 		{
 			StreamName:    "ListTables",
