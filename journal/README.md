@@ -97,6 +97,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [What a call costs](cost-of-a-call.md) | Where does a client's CPU go, and why does a flush gain so little? |
 | [Ending an overload](ending-an-overload.md) | Why did writers crawl beside an idle cluster? |
 | [Crowds at the door](crowds-at-the-door.md) | Who waits, and who is refused, when callers flood a node? |
+| [Thousands of clients](thousands-of-clients.md) | What do clients that mostly wait cost, and how do they come back after an outage? |
 | [A client's cluster, and a lease's store](one-cluster-one-store.md) | What keeps a write from going to the wrong cluster or store? |
 | [Leaving a silent node](leaving-a-silent-node.md) | How is a dead node told from a slow link or a paused client? |
 | [Slots share a frame](slots-share-a-frame.md) | How does a client batch without a timer? |
