@@ -1,10 +1,14 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
+	"log/slog"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -13,6 +17,7 @@ import (
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/proof/fakes/scripted"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/server"
 	"github.com/quarrystone/tamp/internal/server/servertest"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -213,5 +218,28 @@ func TestAClientFollowsARestoreThatIsDoneAgain(t *testing.T) {
 				t.Fatalf("cluster %d, from a backup of %d: %v", restore.id, restore.source, err)
 			}
 		}
+	})
+}
+
+func TestKnownBugAClientThatFollowedACopyNeverRejoinsTheOriginal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var logged bytes.Buffer
+		cluster := scripted.New(t, 1)
+		c := cluster.Client(func(config *client.Config) { config.Logger = slog.New(slog.NewTextHandler(&logged, nil)) })
+		n := cluster.Nodes[0]
+		original := n.State.Swap(&tampv1.NodeStatus{Genesis: &tampv1.Genesis{ClusterId: 9, RestoredFrom: tampv1.FormatClusterID(1) + "-latest"}})
+		must(t, func() (uint64, error) { return c.ClusterID(t.Context()) })
+		// The original takes the store back, at the same address.
+		n.State.Store(original)
+		n.Reject = refusal(tampv1.RefusalCode_REFUSAL_CODE_OTHER_CLUSTER)
+		_, _ = startNext(timeout(t, time.Minute), c)() // No job comes in any case.
+		var wrong error
+		if id := must(t, func() (uint64, error) { return c.ClusterID(t.Context()) }); id != original.GetGenesis().GetClusterId() {
+			wrong = fmt.Errorf("the client is still with cluster %d", id)
+		}
+		if _ = c.Close(); strings.Count(logged.String(), "level=WARN") != 1 {
+			t.Errorf("the client should have said why once, and logged %q", &logged)
+		}
+		known.Bug(t, wrong)
 	})
 }

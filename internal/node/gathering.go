@@ -69,7 +69,7 @@ func (n *Node) gatherWhilePatient(door *doorHost) {
 	g := &n.gathering
 	limit := time.NewTimer(gatherPatience)
 	defer limit.Stop()
-	afterNow := func() time.Duration { return (n.now()/timing.ReadBeat + 1) * timing.ReadBeat }
+	afterNow := func() time.Duration { return n.now().Truncate(timing.ReadBeat) + timing.ReadBeat }
 	for at := afterNow(); g.isSteady() && n.ctx.Err() == nil; {
 		time.Sleep(at - n.now())
 		limit.Reset(gatherPatience)

@@ -86,7 +86,7 @@ func TestCommandsThatAreReadTogetherLeaveWithTheirBeat(t *testing.T) {
 	}{"a steady stream": {10, 10, true}, "callers that wait": {20, 0, false}, "callers that are slow to return": {0, 20, false}} {
 		var p Pacer
 		now, waiting := time.Duration(0), 0
-		for beat := 0; beat < judgedWaits; beat++ {
+		for beat := range judgedWaits {
 			for half, commands := range []int{test.inMiddle, test.atEnd} {
 				now, waiting = now+timing.ReadBeat, waiting+commands
 				p.Backdate(now)
