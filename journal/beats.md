@@ -36,9 +36,9 @@ Each variant ran for 9 s on 16 cores of a quiet machine, beside another on the o
 | **B, on two processors** | 3,740 / 4,000 / 4,100 | 14 to 15 | 4.2 |
 | B, on one processor | 3,160 / 3,200 / 3,210 | 23 to 24 | 5.2 |
 
-- **Reading on a beat saves a fifth, and adds 3 ms to a listing.** A lone caller never waits for it. A connection must leave Go's poller for this, since that wakes a thread for each packet even if nobody reads.
-- **One sync for the beat saves no CPU.** We had expected a tenth. It stays for its latency: without it, an earlier trial of the beat had a commit p99 of 21 to 22 ms.
-- **Two fixed processors beat the governor**, in CPU and in p99. We infer that the governor went down to one, and took all 16 at the next long turn. It now stays at two above 0.3 cores. One processor is cheapest, and too slow.
+- **Reading on a beat saves a tenth to a fifth, and adds 3 ms to a listing.** A lone caller never waits for it. A connection must leave Go's poller for this, since that wakes a thread for each packet even if nobody reads.
+- **One sync for the beat saves no CPU.** We had expected a tenth. It stays for its latency: without it, an earlier trial of the beat had a commit p99 of 21 to 22 ms, though with four clusters on one disk.
+- **Two fixed processors beat the governor**, in CPU and in p99. We infer that the governor went down to one, and took all 16 at the next long turn. It now stays at two above 0.3 cores, which we did not time apart from the rest. One processor is cheapest, and too slow.
 - **Listings were three tenths of the cost**, where the profile had shown a twentieth. The rest is their gRPC calls, their wake-ups, and a follower's round trip to its leader.
   `ListMany` took 0.88 / 0.91 / 0.86 of the CPU, in three pairs on a busy machine, whose second build also had half an hour of unrelated changes.
   It is a stream of its own, and not a call in the session, so that roles, limited credentials and relaying work as they do for `ListFiles`.
@@ -58,7 +58,7 @@ Three runs of each in turn, alone on 16 cores, for 9 or 10 s. The flat-out rate 
 | Stall when a leader is killed, ms | 37 / 38 / 47 | 62 / 25 / 23 |
 | Stall when it is paused, ms | 328 / 379 / 360 | 365 / 356 / 370 |
 
-A pipeline of commits gives 1.06 to 1.15 times the rate, from a sixth less CPU in the writer. Its functions run on the caller's goroutine, so a slow one cannot hold up the session.
+A pipeline of commits gives 1.06 to 1.15 times the rate, and the load uses a quarter less CPU for each job. Its functions run on the caller's goroutine, so a slow one cannot hold up the session.
 
 ## What stands in the way
 
