@@ -76,8 +76,12 @@ func (d *Dispatcher) countIngested(c *cell, facts *catalog.Facts, target int) {
 // mayBeBurst reports whether a cell has been deep for less than the second in which an idle worker starts a job. A table whose
 // writers have just been slowed has no such grace. They have saved up, and would flood a cell each time that a job had emptied it.
 func (d *Dispatcher) mayBeBurst(c *cell) bool {
-	w := d.watched.tables[c.of.ID()]
-	return d.now-c.deep.since < unwantedAfter && (w == nil || d.now-w.neededAt >= savingUpTime)
+	return d.now-c.deep.since < unwantedAfter && !d.slowedLately(c.of)
+}
+
+func (d *Dispatcher) slowedLately(of *catalog.Table) bool {
+	w := d.watched.tables[of.ID()]
+	return w != nil && d.now-w.neededAt < savingUpTime
 }
 
 // countFound notes that a scan has met so many runs of a cell which no job holds.

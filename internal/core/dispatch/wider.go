@@ -13,8 +13,6 @@ import (
 const (
 	// A job starts within this time while any slot is idle.
 	widenAfter = time.Second
-	// A cell that slows its writers has priority, so it gets slots sooner than that, although they are scarce.
-	widenDeepAfter = 100 * time.Millisecond
 	// This is the highest fan-in, so any merger must manage it.
 	maxWideRuns = 100
 )
@@ -24,7 +22,7 @@ func (p *picker) widen(h hint, runs []seenRun) []seenRun {
 	fanIn, next := p.table.FanIn(), p.cell.nextNumber
 	number, first, n := runs[0].First, runs[0].Position, len(runs)
 	size := commonBlock(number, runs[n-1].First, fanIn)
-	if waited := p.now - h.since; waited < widenAfter && (p.cell.deep.excess() <= 0 || waited < widenDeepAfter) || next <= size || n >= maxWideRuns {
+	if p.now-h.since < widenAfter && !p.hasPriority() || next <= size || n >= maxWideRuns {
 		return runs
 	}
 	view := p.look(first, maxWideRuns) // No block that fits can reach beyond it.
@@ -51,6 +49,13 @@ func (p *picker) widen(h hint, runs []seenRun) []seenRun {
 		}
 	}
 	return view[at:end]
+}
+
+// hasPriority reports whether a cell may get its slots at once although they are scarce, which is when wide jobs matter:
+// its writers have lately been slowed, or it has been deep for longer than idle workers would have let it be.
+func (p *picker) hasPriority() bool {
+	deep := p.cell.deep
+	return p.slowedLately(p.table.Table) || deep != nil && p.table.commits > 0 && p.now-deep.since >= promptWait
 }
 
 // fitsOneJob reports whether some runs are free, and could merge without being cut, which would rewrite them twice after all.
