@@ -142,6 +142,10 @@ func (c *deepCell) excess() int {
 	return c.waitingRuns - c.table.targetRuns() - c.excused
 }
 
+// isWorthACall reports whether the cell's rate is low enough that its writers must give up their blocks of tokens, and ask for each ingest.
+// That round trip slows a writer too, which a cell that is only just above its target has no need of.
+func (c *deepCell) isWorthACall() bool { return c.excess() > 0 && c.excess() > c.table.targetRuns() }
+
 // rate returns how many runs a second the cell takes. The curve spans every speed that workers may have, so the cell
 // settles at the depth at which its writers add just what the workers merge, and the leader need not measure that speed.
 func (c *deepCell) rate() float64 {

@@ -174,7 +174,7 @@ func (d *Dispatcher) Began(cmd *wire.Command, table catalog.TableID, counter uin
 	if len(d.watched.leases) < maxFollowedLeases {
 		d.watched.leases[counter] = followedLease{table, by, d.now}
 	}
-	return d.crowding.isRecent(d.now, table) || !by.hasCommitted || by.cell != nil
+	return d.crowding.isRecent(d.now, table) || !by.hasCommitted || by.cell.isWorthACall()
 }
 
 // Committed follows a result. It reports whether that has added to a cell whose writers are slowed.
@@ -207,7 +207,7 @@ func (d *Dispatcher) Committed(packed string) (slowed bool) {
 			w.writers[by.id] = by // Its upload took longer than writers are remembered.
 		}
 	}
-	return deepest.cell.excess() > 0
+	return deepest.cell.isWorthACall()
 }
 
 // deepestOf returns the deep cell with the most excess among those of some packed runs, and how many runs there are in all.
