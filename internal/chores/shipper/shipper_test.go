@@ -144,7 +144,7 @@ func TestWhileMergesGoOnOnlyMuchGarbageGetsALinkBeforeItsTime(t *testing.T) {
 			for range 200 {
 				c.Ingest(1)
 				c.Merge()
-				time.Sleep(100 * time.Millisecond)
+				time.Sleep(50 * time.Millisecond)
 			}
 			c.WantFiles(state, first...)
 		}

@@ -51,16 +51,21 @@ func TestUnevenFilesMergeByTheirCountInAnyOrder(t *testing.T) {
 }
 
 func TestATrickleDoesNotRewriteALargeRun(t *testing.T) {
-	r := newRig(t, nil, "t")
-	r.ingest("t", 0, 900<<20)
-	for range 96 {
-		r.ingest("t", 0, 10<<10)
+	// A cell that is written every 15 minutes is quiet only after three such gaps. Two hours are too long to be a usual gap.
+	for gap, lastWait := range map[time.Duration]time.Duration{15 * time.Minute: 30 * time.Minute, 2 * time.Hour: 0} {
+		r := newRig(t, nil, "t")
+		r.ingest("t", 0, 900<<20)
+		for range 96 {
+			r.ingest("t", 0, 10<<10)
+			r.drain()
+			r.SetTime(r.now + gap)
+			r.drain()
+		}
+		r.SetTime(r.now + lastWait)
 		r.drain()
-		r.SetTime(r.now + 2*time.Hour) // Too long to be a usual gap.
-		r.drain()
-	}
-	if rewrite := float64(r.rewritten) / (96 * 10 << 10); rewrite > 10 || r.runs() > 6 {
-		t.Errorf("each byte was rewritten %.1f times, and %d runs are left", rewrite, r.runs())
+		if rewrite := float64(r.rewritten) / (96 * 10 << 10); rewrite > 10 || r.runs() > 6 {
+			t.Errorf("with gaps of %v, each byte was rewritten %.1f times, and %d runs are left", gap, rewrite, r.runs())
+		}
 	}
 }
 

@@ -57,9 +57,15 @@ func TestEachReleasesClusterUpgradesWhole(t *testing.T) {
 				}
 				r.wantTables(b.Tables, "--backup", b.ID)
 			}
-			if last := slices.DeleteFunc(r.paths("tamp/stamps/"), func(path string) bool {
-				return !strings.HasSuffix(path, fmt.Sprintf("/%d-%016x", uint64(math.MaxUint64), 0))
-			}); len(last) != 4 && slices.Contains(beforeTheChain, name) {
+			last := slices.DeleteFunc(r.paths("tamp/stamps/"), func(path string) bool {
+				return !strings.Contains(path, fmt.Sprint("/", uint64(math.MaxUint64), "-"))
+			})
+			// A stamp's second object has the stamp's name, a dot and a random part. It is not counted.
+			plain := slices.DeleteFunc(slices.Clone(last), func(path string) bool {
+				return slices.ContainsFunc(last, func(stamp string) bool { return strings.HasPrefix(path, stamp+".") })
+			})
+			isOdd := func(path string) bool { return !strings.HasSuffix(path, fmt.Sprintf("-%016x", 0)) }
+			if (len(plain) != 4 || slices.ContainsFunc(plain, isOdd)) && slices.Contains(beforeTheChain, name) {
 				t.Errorf("the last stamps are %v", last)
 			}
 
