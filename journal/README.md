@@ -192,6 +192,7 @@ Figures here are those of their day. [docs](../README.md#documentation) has the 
 | [The checker and the simulator](checker-and-simulator.md) | How is a history judged, and where do histories come from? |
 | [A review of the checker's false alarms](review-of-the-checkers-false-alarms.md) | Is the checker as strict once it passes the seeds that it had wrongly failed? |
 | [A review of the tests of level 5](review-of-the-tests-of-level-5.md) | Is each changed fault test as strict as it was? |
+| [A review of the tests of packs and slices](review-of-the-tests-of-packs-and-slices.md) | Which changed fault tests and promises are weaker? |
 | [Checking by file](checking-by-file.md) | How is a history judged once a job may take part of a run? |
 | [The audit of a growing cluster](audit-of-a-growing-cluster.md) | What did the latest audit run, find and leave open? |
 | [The audit of parts and blocks](audit-of-parts-and-blocks.md) | What did the one before find? |
