@@ -73,7 +73,7 @@ An operator who deleted them, as the manual advises, had the swap list missing f
 
 ### Planted bugs
 
-Each of these was put into the catalog in turn, and its tests failed.
+Each of these was put into the catalog in turn, and its tests failed. Three were also tried in the simulator, which caught each: the token that is not open, the swap that adds nothing up, and the lift that joins its oldest run.
 
 | Bug | Caught by |
 | --- | --- |
