@@ -1,6 +1,6 @@
 # How can many small files share one object?
 
-[The manual](../docs/packs.md) says how to use packs. The figures here are from throwaway prototypes of the fifth release, with one run each.
+[The manual](../docs/packs.md) says how to use packs. The options' figures are from throwaway prototypes of the fifth release, with one run each.
 
 ## The problem
 
@@ -69,6 +69,18 @@ An exhaustive model of one pack of three files, with settling, rewinds, a takeov
 | Exports and Iceberg | Refused until the table has no packed file. |
 
 Deleting every pack older than the oldest one in use would need no records. But one backup would then hold all later packs for a day, and one paused table for ever.
+
+## Planted bugs
+
+Twelve were planted, one at a time, and each was caught by the catalog's tests of packs or by seeds 1 to 60 of the simulator.
+
+| Caught by | Bugs |
+| --- | --- |
+| Both | Ignoring open tokens, or all but the first; ignoring one known file; ignoring the epoch; counting a pack's files as one; counting no collection once packs are ending |
+| Only the simulator | Deleting an orphan pack before a link has settled |
+| Only the catalog's tests | Calling a partly committed pack spent; ignoring a pause; a range that commits twice; a token outside the pack's range; erasure that ignores packs |
+
+The simulator missed the first two of the last row in those seeds, though it should be able to find them.
 
 ## Reading a pack whole
 
