@@ -98,7 +98,7 @@ func WithFalseNotes(file []byte) []byte {
 	notes, _ := sealed.readNotes(in.groups)
 	notes[0].Digest++
 	notes[1].Digest--
-	encoded := appendNotes(nil, notes)
+	encoded := encodeNotes(notes)
 	copy(file[sealed.beforeHeaders.End()-int64(len(encoded)):], encoded)
 	start, footerAt := sealed.beforeHeaders.Offset, len(file)-trailerBytes-int(binary.LittleEndian.Uint32(file[len(file)-trailerBytes:]))
 	seal, _ := sealOf(start, bytes.NewReader(file[start:footerAt-sealBytes]), bytes.NewReader(file[footerAt:]))

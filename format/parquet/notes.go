@@ -36,8 +36,7 @@ type note struct {
 	lacksStatistics bool
 }
 
-func appendNotes(to []byte, notes []note) []byte {
-	start := len(to)
+func encodeNotes(notes []note) (to []byte) {
 	for _, n := range notes {
 		to = append(to, byte(mayRepeatFlag*column.One(n.Repeats)|lacksStatisticsFlag*column.One(n.lacksStatistics)), n.level)
 		to = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(to, n.Digest), n.Checksum)
@@ -45,7 +44,7 @@ func appendNotes(to []byte, notes []note) []byte {
 			to = append(binary.LittleEndian.AppendUint16(to, uint16(len(key))), key...)
 		}
 	}
-	return append(binary.LittleEndian.AppendUint32(to, uint32(len(to)-start)), notesMagic...)
+	return append(binary.LittleEndian.AppendUint32(to, uint32(len(to))), notesMagic...)
 }
 
 // parseNotes returns nil unless the data has just one note for each row group.
