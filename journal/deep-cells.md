@@ -46,7 +46,7 @@ A credential may be shared by a backfill and a live writer, so a begin names its
 ## Choosing the target
 
 `tamp-lab bench day --trouble outrun --duration 15s --target-runs N`: 400 skewed tables of real files on the model of S3, and 40 slots whose jobs take 300 ms more. The trouble is 3,000 files a second in place of 300.
-The five targets ran side by side with one seed, each on six cores of a quiet machine, six times. A target of a million is the old behaviour. This was before the last wrong guess below was mended.
+The five targets ran side by side with one seed, each on six cores of a quiet machine, six times. A target of a million is the old behaviour. This was before the grace and the two faults in draining below were mended. One later run with the default, on a busy machine, met 1,010 runs at p99.
 
 | Target | Runs that a read met, p99 | Files committed a second | Files retired a second | Median ingest of the next 39 tables, ms | p99 ingest of the other 360, ms |
 | --- | --- | --- | --- | --- | --- |
@@ -62,12 +62,27 @@ In the control, reads met 46 to 53 runs at p99 with every target, and the median
 
 **What stands in the way.** The busiest cell gets about 550 files a second. So its first second alone is 550 runs, and at that rate the curve settles near 300 more. Jobs hold another 200 or so. A shorter grace would slow bursts that idle workers could take.
 
+## A burst into deep cells
+
+`tamp-lab bench cycle --cells 1 --tables 20 --jobs 5000 --slots 20 --connections 4 --writers 64 --job-duration 300ms --listings 50` puts 50,000 files into 20 cells. Each build ran beside the commit before this work, with the same seeds, on a busy machine.
+
+| Build | Seconds to drain | The commit before, beside it | Inputs of a job |
+| --- | --- | --- | --- |
+| As first built | 31.1; 35.2; 37.5 | 18.1; 22.0; 29.5 | 25 to 29, against 34 to 49 |
+| A cell with priority merges wide at once | 25.0; 25.5 | 20.7; 21.3 | 34, against 42 to 45 |
+| And writers keep their blocks until the rate is under 4,096 a second | 16.6; 16.7; 20.2 | 15.8; 16.0; 18.7 | 43 to 50, against 47 to 53 |
+
+**That still misses the aim of draining no later, by 4 to 8%.** Jobs are a little narrower, probably because slowed writers leave less backlog to widen them. Here a job's time does not depend on its width, which is the worst case for that.
+A burst of 6,000 jobs with ten files in each cell had no call throttled.
+
 ## Planted bugs
 
 Each was one line, and ran against the simulator's tests in `depth_test.go`.
 
 | Bug | Caught by |
 | --- | --- |
+| No writer is slowed; every writer of the table is; the doors tell of no workers | `TestACellStaysBoundedWhileItsWritersOutrunTheWorkers` |
+| A deep cell has no priority | `TestADeepCellIsMergedBeforeShallowOnes`, but not at first: two wide jobs took all of a cell of 128 runs, with or without priority. It now has 512. |
 | A block's holder is not sent back to `BeginIngest` | `TestACellStaysBoundedWhileItsWritersOutrunTheWorkers` |
 | Workers are taken to be connected | `TestAnOutageOfTheWorkersSlowsNoWriter` |
 | The backlog limit stops every writer | `TestALiveWriterGoesOnAboveTheBacklogLimit` |
@@ -75,7 +90,7 @@ Each was one line, and ran against the simulator's tests in `depth_test.go`.
 ## Wrong guesses
 
 - The lab first showed a median of 1.4 s for the ingests of all tables but the busiest. The second busiest was slowed too, and had filled the pool of goroutines that it shared with the quiet ones.
-- Any deep cell first merged wide after waiting 100 ms. A broken worker's head start is longer than that, so it took a backlog as 59 wide jobs and not as 500. Now only a cell that slows its writers does so.
+- Any deep cell first merged wide after waiting 100 ms. A broken worker's head start is longer than that, so it took a backlog as 59 wide jobs and not as 500. Limiting that to cells which slow their writers then made bursts drain far later. A deep cell now merges wide once its table has had a commit.
 - A test expected two writers to get equal parts. They do while the rate is low. But a job of 100 runs raises the rate 16 times at once, and the writer that asks more often then gets more: 1,253 runs against 547, for four times the calls.
 - Leaders were to infer from claims that workers exist. A shard sees no claim while long jobs of other shards fill the slots, which is just when it matters. The doors now say which workers they have.
 - Priority ended at the target, so the upper tiers of a backlog's deep cell waited behind thousands of shallow cells. A run on 100 machines, from before any of this, had ended on such merges with 599 slots idle. They now go first in their table. That was checked only in the planner's own test.

@@ -114,10 +114,10 @@ func (c *client) addCells(table string, cells, runsInEach int) {
 
 func TestADeepCellIsMergedBeforeShallowOnes(t *testing.T) {
 	t.Parallel()
-	const runs = 128
+	const runs = 512
 	w := newQuickWorld(1, &tampv1.Policy{FanIn: 4, QuietMs: 1500, TargetRuns: 10}, 10*time.Second)
 	p := w.plan
-	p.tables, p.slots, p.fleet.rowTime = append(p.tables, &tampv1.TableSpec{Name: "u", Format: "rows", Policy: p.tables[0].Policy}), 1, 20*ms
+	p.tables, p.slots, p.fleet.rowTime = append(p.tables, &tampv1.TableSpec{Name: "u", Format: "rows", Policy: p.tables[0].Policy}), 1, 10*ms
 	w.after(2*time.Second, func() {
 		w.startClient("backfill", func(c *client) {
 			c.addCells("t", 1, runs)
@@ -126,12 +126,12 @@ func TestADeepCellIsMergedBeforeShallowOnes(t *testing.T) {
 	})
 	shallowLeft := 0
 	w.watchPartition("backfill", func(deep []*tampv1.Run) {
-		if len(deep) > runs/2 {
+		if len(deep) > runs/4 {
 			shallowLeft = len(w.peekRuns(p.tables[1]))
 		}
 	})
 	if w.play(); w.err != nil || shallowLeft < runs*7/8 {
-		t.Errorf("when half of the deep cell had gone, the shallow ones had %d runs: %.600v", shallowLeft, w.err)
+		t.Errorf("when three quarters of the deep cell had gone, the shallow ones had %d runs: %.600v", shallowLeft, w.err)
 	}
 }
 
