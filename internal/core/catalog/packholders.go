@@ -120,7 +120,7 @@ type packInventory struct {
 // MayHaveStrayUpload is IsStrayUpload for a pack. A file that has not committed may be any table's, such as a refused replay of deleted rows.
 func (in *Inventory) MayHaveStrayUpload(p packname.Pack, lastCounter uint64) bool {
 	r, recorded := in.packs.records.Find(p)
-	return p.First <= min(lastCounter, in.packs.through) && !(recorded && r.IsComplete())
+	return p.First <= min(lastCounter, in.packs.through) && (!recorded || !r.IsComplete())
 }
 
 // HasHadPacks reports whether any pack can have the table's rows.
