@@ -60,6 +60,18 @@ type strictServer struct {
 	numbers []int
 }
 
+func (f *strictServer) begun() int {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.uploads
+}
+
+func (f *strictServer) parts() []int {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.Sorted(slices.Values(f.numbers))
+}
+
 func (f *strictServer) serve(w http.ResponseWriter, r *http.Request, _ http.Handler) {
 	var completion struct{ Part []sentPart }
 	if r.Method == http.MethodPost {
@@ -91,8 +103,8 @@ func (f *strictServer) serve(w http.ResponseWriter, r *http.Request, _ http.Hand
 func TestAmazonGetsConsecutivePartsAndALostOneAgain(t *testing.T) {
 	server := &strictServer{name: "AmazonS3", losesPart: true}
 	err := put(t.Context(), through(t, nil, server.serve), "a", make([]byte, partBytes+1))
-	if slices.Sort(server.numbers); err != nil || server.uploads != 1 || !slices.Equal(server.numbers, []int{1, 2, 2}) {
-		t.Errorf("%d uploads sent the parts %v: %v", server.uploads, server.numbers, err)
+	if parts := server.parts(); err != nil || server.begun() != 1 || !slices.Equal(parts, []int{1, 2, 2}) {
+		t.Errorf("%d uploads sent the parts %v: %v", server.begun(), parts, err)
 	}
 }
 
@@ -101,13 +113,15 @@ func TestAStoreThatRefusesGapsGetsNoMore(t *testing.T) {
 	for refusal, status := range map[string]int{"InvalidPartOrder": http.StatusBadRequest, "InternalError": http.StatusInternalServerError} {
 		server := &strictServer{refusal: refusal, status: status}
 		s := through(t, nil, server.serve)
-		if err := put(t.Context(), s, "a", data); err != nil || server.uploads != 2 {
-			t.Fatalf("%s: %d uploads: %v", refusal, server.uploads, err)
+		if err := put(t.Context(), s, "a", data); err != nil || server.begun() != 2 {
+			t.Fatalf("%s: %d uploads: %v", refusal, server.begun(), err)
 		}
 		// A part has no other number there, so the upload must take another name.
+		server.mu.Lock()
 		server.losesPart = true
-		if path, err := s.PutFresh(t.Context(), refusal, bytes.NewReader(data), int64(len(data))); err != nil || path == refusal || server.uploads != 4 {
-			t.Errorf("%s: %d uploads wrote %q: %v", refusal, server.uploads, path, err)
+		server.mu.Unlock()
+		if path, err := s.PutFresh(t.Context(), refusal, bytes.NewReader(data), int64(len(data))); err != nil || path == refusal || server.begun() != 4 {
+			t.Errorf("%s: %d uploads wrote %q: %v", refusal, server.begun(), path, err)
 		}
 	}
 }
