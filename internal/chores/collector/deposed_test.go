@@ -3,11 +3,19 @@ package collector
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/chores"
+	"github.com/quarrystone/tamp/internal/chores/chain"
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/chainstate"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
 )
 
 // A deposed is a replica that still believes that it leads, and sees an old catalog unless it asks a quorum.
@@ -76,4 +84,31 @@ func TestADeposedLeaderDeletesNothingOnceDeletingIsPaused(t *testing.T) {
 			w.wantObjects(orphan)
 		})
 	})
+}
+
+// overtakenGuard lets one request through, and then finds a new leader's claim in the store.
+type overtakenGuard struct {
+	guard
+	looks *atomic.Int64
+}
+
+func (g overtakenGuard) Look(context.Context, chainstate.State) error {
+	if g.looks.Add(1) > 1 {
+		return chain.ErrOvertaken
+	}
+	return nil
+}
+
+// The files that it left would otherwise be reported as held, as if the store had refused them.
+func TestALeaderThatIsReplacedWhileItDeletesReportsNothing(t *testing.T) {
+	var paths []string
+	for i := range s3store.PageSize + 1 {
+		paths = append(paths, fmt.Sprint("tamp/", i))
+	}
+	w := &world{bucket: &bucket{objects: map[string]int64{}}, catalog: catalog.New(0, 0xa1, &tampv1.Settings{})}
+	c := &collector{env: chores.Machine{}, shard: replica{world: w}, guard: overtakenGuard{guard{w}, new(atomic.Int64)}}
+	store := &site{Store: w.bucket, chain: w.catalog.Chain(), deleteDelayMs: w.catalog.Settings().GetDeleteDelayMs()}
+	if undeleted, err := c.deleteAll(t.Context(), store, paths); !errors.Is(err, chain.ErrOvertaken) {
+		t.Errorf("it would report %d files as held: %v", len(undeleted), err)
+	}
 }
