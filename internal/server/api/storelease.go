@@ -16,8 +16,9 @@ import (
 // A plain call about a token waits this long for the store lease, before its caller is told why.
 const storeLeasePatience = 3 * time.Second
 
-// A read waits this long for its replica's store lease, and asks this often.
-const readLeasePatience, readLeaseEvery = time.Second, 20 * time.Millisecond
+// A read waits this long for its replica's store lease, and asks this often. The Python client gives its first try one second,
+// so a longer wait would make it hang up before it heard the reason.
+const readLeasePatience, readLeaseEvery = 500 * time.Millisecond, 20 * time.Millisecond
 
 // readLeased is readShard, but first waits a moment for a store lease, as a leader does with a command. A replica that has
 // just started, or whose look is a little late, then refuses nobody.
