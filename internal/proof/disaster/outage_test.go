@@ -50,16 +50,32 @@ func TestAnIdleClusterAsksTheStoreUnderOneAndAHalfTimesASecond(t *testing.T) {
 		}
 		return false
 	})
-	// Each shard looks once in this time. The first window may have the last of the start, or a change of leader.
-	const window = 30 * time.Second
+	// Each shard looks once in this time. The first two windows have the last of the start. On a machine that is short of CPU the
+	// balancer moves leaders, and each new leader starts again. So the three windows count from the last election, within a limit.
+	const window, mostWindows = 30 * time.Second, 9
 	var counts []int64
-	for range 3 {
+	for calm, terms := 0, r.sumOfTerms(); calm < 3 && len(counts) < mostWindows; {
 		time.Sleep(window)
 		if counts = append(counts, requests.Swap(0)); float64(counts[len(counts)-1]) < 1.5*window.Seconds() {
 			return
 		}
+		if calm++; r.sumOfTerms() != terms {
+			calm, terms = 0, r.sumOfTerms()
+		}
 	}
 	t.Errorf("in periods of %v it made %v requests", window, counts)
+}
+
+// sumOfTerms rises with every election in any shard.
+func (r *rig) sumOfTerms() (sum uint64) {
+	status, err := r.Client.NodeStatus(r.ctx, r.Addresses()[0])
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	for _, shard := range status.GetShards() {
+		sum += shard.GetTerm()
+	}
+	return sum
 }
 
 func TestACleanStopLeavesEveryCommitInTheStore(t *testing.T) {
