@@ -52,7 +52,7 @@ the apply has to keep caches and the list of unsaved tables up to date, and has 
 
 ## Carving the catalog
 
-[The scripts](../scripts/carve/README.md) move one table's state to `core/table`, and what only reads to three packages under `core/view`. They were not run on the main branch, which was busy with fixes.
+The scripts in `scripts/carve`, which are in the history at 70c711f6, moved one table's state to `core/table`, and what only reads to three packages under `core/view`. They ran on the main branch in 38 s, and the tests of `core` and `proof/compat` then passed. The apply was not timed again by itself.
 
 | Question | Options | Choice |
 | --- | --- | --- |
