@@ -25,19 +25,22 @@ const localUsesFile = "testdata/localuses.txt"
 // localFields differ between the replicas of a shard. Each type's entry is its first such field and its last.
 // Replicas agree on a catalog's other fields, or on what those say.
 var localFields = map[string][2]string{
-	"Catalog": {"images", "committedAt"},
-	"Table":   {"image", "asleep"},
+	"shared":       {"pager", "replaying"},
+	"tableSet":     {"images", "followed"},
+	"shardHistory": {"activity", "lookedIn"},
+	"applier":      {"committedAt", "committedAt"},
+	"Table":        {"image", "asleep"},
 }
 
 // Every replica must make the same of an entry, so nothing local may decide its result. For example, a commit that
-// was refused if c.mayBeStale would be refused by a replica that had just restarted, and applied by the others.
+// was refused if mayBeStale was set would be refused by a replica that had just restarted, and applied by the others.
 //
 // The apply does have to keep local state up to date, such as the list of tables to save. Each such use is in a list,
 // and this test fails on any other.
 func TestTheApplyUsesNoNewLocalState(t *testing.T) {
 	g := graphOf(t, "internal/core/catalog")
 	reached := g.reach("Catalog.Apply", "Catalog.Replay")
-	for name, want := range map[string]bool{"Catalog.commit": true, "Catalog.claimKey": true, "Catalog.Check": false, "Catalog.Follow": false} {
+	for name, want := range map[string]bool{"applier.commit": true, "applier.claimKey": true, "tableSet.wake": true, "Reader.Follow": false} {
 		if g.byName[name] == nil || (reached[g.byName[name]] != nil) != want {
 			t.Fatalf("the apply should reach %s: %v", name, want)
 		}
@@ -63,6 +66,21 @@ func TestTheApplyUsesNoNewLocalState(t *testing.T) {
 	for _, use := range uses {
 		if !strings.Contains("\n"+string(listed), "\n"+use+"\n") {
 			t.Errorf("the apply now uses %s, by way of %s.\nIf that can change no state and no outcome, list it: go test . -run NewLocalState -rewrite-local-uses", use, chains[use])
+		}
+	}
+}
+
+// A change to a method of these roles needs no level, so no log entry may depend on one. The applier has no pointer to
+// them, but it could get one from a whole Catalog, which it handles while it adopts another state.
+func TestTheApplyReachesNoReader(t *testing.T) {
+	g := graphOf(t, "internal/core/catalog")
+	reached := g.reach("Catalog.Apply", "Catalog.Replay")
+	for object := range reached {
+		if role, _, isMember := strings.Cut(g.names[object], "."); isMember && slices.Contains([]string{"Reader", "lookahead", "Offline"}, role) {
+			t.Errorf("the apply reaches %s.\nMove what it needs to shardState or to an owner.", g.chainTo(object, reached))
+		}
+		if g.uses[object][g.byName["applier.whole"]] && !slices.Contains([]string{"applier.adopt", "Catalog.connect"}, g.names[object]) {
+			t.Errorf("%s uses the whole catalog, which is only for adopting another state", g.names[object])
 		}
 	}
 }

@@ -278,3 +278,24 @@ func TestAWriterWithABlockIsHeldBackByABacklogThatOthersMade(t *testing.T) {
 		fromBlock()
 	}
 }
+
+// A credential that is limited to some tables gets no blocks, but may still write its tables under single leases.
+func TestAWriterThatRunsOutOfTimeIsNotToldThatItsBlockWasDenied(t *testing.T) {
+	script(t, 1, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {
+		cluster.Epoch.Store(1)
+		commitWith(t, cluster, beginIngest(t, cluster, c), scripted.Verdict(committed))
+		ctx, cancel := context.WithCancel(t.Context())
+		var begins []func() (*client.Ingest, error)
+		for range 100 {
+			begins = append(begins, startBegin(ctx, c))
+		}
+		cluster.Expect("take_block").Answer(scripted.Refusal(tampv1.RefusalCode_REFUSAL_CODE_DENIED))
+		cluster.Expect("begin_ingest")
+		cancel()
+		for _, begin := range begins {
+			if _, err := begin(); !errors.Is(err, context.Canceled) || client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_DENIED) {
+				t.Fatal(err)
+			}
+		}
+	})
+}

@@ -104,7 +104,8 @@ func (c *credit) take(ctx context.Context, from *origin, now time.Duration) (tur
 		return <-turns, nil
 	}
 	c.waiters.Remove(place)
-	if c.refusal != nil {
+	// Any other refusal is of blocks alone. For example, a credential that is limited to some tables still gets single leases.
+	if c.refusal.GetCode() == tampv1.RefusalCode_REFUSAL_CODE_THROTTLED {
 		return turn{}, fmt.Errorf("%w (%w)", refusedError(c.refusal), ctx.Err())
 	}
 	return turn{}, unknownError(ctx.Err(), nil)

@@ -47,6 +47,8 @@ These explain why Tamp has its present shape. Read [Architecture](../docs/archit
 | [Scaling to 24 machines](scaling-to-24.md) | What limits nine machines, and 24? |
 | [Where the time goes](where-the-time-goes.md) | At full size, on 100 machines, how long does each phase take, and why? |
 | [The fleet through faults](the-fleet-through-faults.md) | Do 600 real slots drain a backfill with TLS and through faults, and what limits the deleting? |
+| [Four times the burst](four-times-the-burst.md) | Do 160,000 small jobs drain in 80 s on SeaweedFS, and what stops it? |
+| [A steady hour](a-steady-hour.md) | Do memory, disk, garbage, packs and the backlog level off under 500 real jobs a second? |
 | [Copies for a slow leader](copies-for-a-slow-leader.md) | How did resending turn a slow leader into a stalled one? |
 | [Leases behind a slow disk](leases-behind-a-slow-disk.md) | Why did renewed leases run out? |
 | [Twenty million files](big-state.md) | What broke at the design tier's full size? |
@@ -77,6 +79,7 @@ These explain why Tamp has its present shape. Read [Architecture](../docs/archit
 | [An uneven fleet, and who is believed](an-uneven-fleet.md) | What becomes of a job that is too large for its workers, and when is a run called bad? |
 | [Workers hold back](workers-hold-back.md) | What stops a failing worker from taking every job? |
 | [Merges by key range](merges-by-key-range.md) | How can a large merge be divided without rewriting its files to cut them? |
+| [One big cell](one-big-cell.md) | Does one cell of 100 GB keep the fleet busy, while small tables' jobs start on time? |
 | [Equal keys](equal-keys.md) | How can one key span files, and a table have no sort order? |
 | [Late rows](late-rows.md) | How are a few late rows kept from having a whole cell rewritten? |
 
@@ -169,6 +172,7 @@ These explain why Tamp has its present shape. Read [Architecture](../docs/archit
 | [Stamps](stamps.md) | How did a cluster know the store for its own, before the chain? |
 | [The chain](the-chain.md) | How does the store's own history decide who may delete? |
 | [The store lease](the-store-lease.md) | How is a cluster that is cut off kept from serving beside its successor? |
+| [A tail through workers](a-tail-through-workers.md) | Can commits survive the loss of every disk while only workers reach the store? |
 | [What the chain costs](cost-of-the-chain.md) | Did it slow anything? |
 | [Clones and salvage](clones-and-salvage.md) | How is a cluster rehearsed on real files, and how does a loser get its acknowledged rows back? |
 | [From stamps to the chain](migrating-to-the-chain.md) | How does an upgraded cluster keep what only its store knew? |
@@ -187,6 +191,7 @@ These explain why Tamp has its present shape. Read [Architecture](../docs/archit
 | Entry | Question |
 | --- | --- |
 | [Access control](access-control.md) | How are members and clients checked, at no cost for each job? |
+| [Settings by prefix](settings-by-prefix.md) | How are many tables changed at once, and where does a new table get its template? |
 | [A credential for some tables](a-teams-own-tables.md) | Where is a team's limit checked? |
 | [Reserves](reserves.md) | Who is refused when memory, disk or a shared limit runs short? |
 | [Warnings that became defaults](safe-defaults.md) | Which caveats hid an unsafe default? |
@@ -195,6 +200,7 @@ These explain why Tamp has its present shape. Read [Architecture](../docs/archit
 | [Restoring beside the old cluster](restoring-beside-the-old-cluster.md) | Who may delete what, when two clusters share files? |
 | [Taking over](taking-over.md) | How does a cluster go on from another history, or in another store? |
 | [Restoring one table](restoring-one-table.md) | How does a table come back from a backup, on the running cluster? |
+| [The busiest tables](top.md) | How is each table's load and bill counted, in bounded memory? |
 | [Status without scans](status-without-scans.md) | How is status kept off the commit path? |
 | [What status does not know](what-status-does-not-know.md) | How are unknown figures, unserved backlogs and long jobs shown? |
 | [Shipping for Kubernetes](kubernetes.md) | How can an install be repeated safely, and tested with no containers? |
@@ -210,6 +216,7 @@ These explain why Tamp has its present shape. Read [Architecture](../docs/archit
 | [One command for recovery](one-command-for-recovery.md) | How does `tamp recover` find the case, and get consent to exactly its losses? |
 | [The first look](the-first-look.md) | What may a shard do after a cold start, before it has read the store? |
 | [Level 5](level-5.md) | Which logs pin level 4, and how is the catalog to be split? |
+| [Walls inside the catalog](catalog-walls.md) | Which types share the catalog's methods, and what may each reach? |
 | [Rolling to level 4](rolling-to-level-4.md) | How do old logs keep their meaning, and what did those fixes cost? |
 
 ## Testing and measuring
@@ -217,12 +224,14 @@ These explain why Tamp has its present shape. Read [Architecture](../docs/archit
 | Entry | Question |
 | --- | --- |
 | [The checker and the simulator](checker-and-simulator.md) | How is a history judged, and where do histories come from? |
+| [A review of rebuilds and templates](review-of-rebuilds-and-templates.md) | Can a rebuild with consent bring back a deleted row, or a template surprise a program? |
 | [A review of the checker's false alarms](review-of-the-checkers-false-alarms.md) | Is the checker as strict once it passes the seeds that it had wrongly failed? |
 | [A review of the tests of level 5](review-of-the-tests-of-level-5.md) | Is each changed fault test as strict as it was? |
 | [A review of the tests of packs and slices](review-of-the-tests-of-packs-and-slices.md) | Which changed fault tests and promises are weaker? |
 | [A review of the tests of recover and offsets](review-of-the-tests-of-recover-and-offsets.md) | Which changed fault tests are weaker, and which failed only because they were wrong? |
 | [Checking by file](checking-by-file.md) | How is a history judged once a job may take part of a run? |
-| [The audit of a growing cluster](audit-of-a-growing-cluster.md) | What did the latest audit run, find and leave open? |
+| [The final checks of level 5](final-checks-of-level-5.md) | Did the promises hold after the last changes, and what was not checked? |
+| [The audit of a growing cluster](audit-of-a-growing-cluster.md) | What did that audit run, find and leave open? |
 | [The audit of parts and blocks](audit-of-parts-and-blocks.md) | What did the one before find? |
 | [Planted bugs](planted-bugs.md) | Can the tests fail? |
 | [Chaos on real processes](chaos-on-real-processes.md) | What did faults on the whole system find? |
@@ -230,6 +239,7 @@ These explain why Tamp has its present shape. Read [Architecture](../docs/archit
 | [Assumptions about S3, Iceberg and Kubernetes](assumptions-checked.md) | Do their own documents agree with the code? |
 | [A late start](a-late-start.md) | Was it Tamp or the machine that made one job miss its second? |
 | [Timings of single commands](figures-of-single-commands.md) | What did imports, backups and other commands take, in single runs? |
+| [A newcomer's trial](a-newcomers-trial.md) | Can a first reader explain deleting, place a command and restore a cluster from the docs alone? |
 | [Local cluster ports](local-cluster-ports.md) | How does a killed test node get its port back? |
 | [How long the checks take](ci-time.md) | How do all checks run at once, and keep their time bounds? |
 | [A chained PostgreSQL peer](chained-postgres-peer.md) | What does PostgreSQL gain from Tamp's protocol? |
@@ -237,6 +247,8 @@ These explain why Tamp has its present shape. Read [Architecture](../docs/archit
 | [Stalls, tried again](stalls-tried-again.md) | Which stalls have a fix? |
 | [Weakened promises](weakened-promises.md) | Which have their words back, and what keeps the others open? |
 | [The baseline of large files](baseline-of-large-files.md) | What do large files and bad days cost before any work on them? |
+| [Against the fifth release](against-the-fifth-release.md) | What has changed since then, on one machine? |
+| [Earlier figures](earlier-figures.md) | What did earlier builds measure, and how did they compare with the third release? |
 
 ## Bugs
 

@@ -67,5 +67,5 @@ A rehearsal on 968a4990 took under a minute. It put 3,600 lines in `core/table` 
 The result passed `go vet`, the root package's tests, the recorded logs and folders of `proof/compat`, and 23 of the catalog's tests. **The packages' whole tests were not run on it.**
 `BenchmarkReplay` in memory took 27 to 38 µs before and 33 to 38 µs after, in three alternate runs on a machine that was too busy to tell them apart. So time it again.
 
-**Not begun:** dividing `Catalog` itself, which has about 700 methods, into owners, an applier and a reader; and giving each reused word one meaning. Two things will hinder the first.
-A takeover replaces the state with `*c = *next`, so an owner cannot hold a pointer to another. And the table of commands and the parts take a `*Catalog` for both reading and applying.
+[A later move](catalog-walls.md) divided `Catalog` itself into owners, an applier and a reader. Two things were expected to hinder it.
+A takeover replaced the state with `*c = *next`, which would break pointers between owners. And the table of commands and the parts took a `*Catalog` for both reading and applying.

@@ -95,7 +95,7 @@ Each of these was put into the catalog in turn, and its tests failed. Three were
 | Workers that are stopped lose little | 5% of a slot's observed life | See below. |
 
 The limit for that cell is 3.4 s. What stands in the way is that each slice must fill a file: if files average under half the target size, they are rewritten again. A newest-wins cell that has shown nothing is taken to keep half its rows, which allows 400 slices. They are also uneven.
-The leader knows only of workers that have asked it for a job in the last ten minutes.
+A backlog of many merges [needed more](one-big-cell.md).
 
 A first rule sliced down to one file whenever no job waited. It made 14,035 reads for a thousand flushes, so the rule now also needs idle slots and a merge that would take 9 s.
 

@@ -92,6 +92,21 @@ pyarrow 25 did not repeat a write, even on a connection that it had used before.
 - A plain `Put` is repeated after the 5xx of a store other than MinIO, since its caller has chosen the name and may have no other. Failing on every store was tried, and would have had programs that follow the last release's manual fail at each of Amazon's routine internal errors. MinIO is known by its name or, behind a proxy, by a header that it always sends.
 - A writer's own S3 client repeats by its own rules, and so does a Python filesystem of an unknown kind that alone has the keys. Tamp's code in that process then has no way to the store that does not repeat. Only a copy by the coordinator could help, which would put a request to the store into each commit.
 
+## Why Tamp cannot protect a writer's own client
+
+Say that a writer's PUT of `a7-0.sst` times out, that its client sends it again and hears success, and that the writer commits. The first request may still be waiting inside the store.
+
+| Option | Outcome |
+| --- | --- |
+| Read the file before the acknowledgement | No proof. The file is sound until the first request lands, which may be after any check. No S3 call lists or cancels a PUT that is under way. |
+| Refuse a file that was written twice | Tamp cannot tell. Both writes have the same bytes, and the store shows only the last. |
+| Have writers send `If-None-Match: *` | Worse. On four drives, 600 writes were cut off near their commit and then repeated. With the header, 343 repeats heard that the object exists, and 24 objects could not be read. Without it, every repeat succeeded, and all 600 could. |
+| Commit a copy that the coordinator has the store make | This would work, since nobody else writes the copy's name. But a coordinator cannot tell which writers need it. Each commit would wait for a request for each file, and would fail while only workers reach the store. Tamp's own workers and Python package make such a copy themselves, where they can. |
+
+That trial also sent each of 600 writes again after its answer, and cut the repeat off. It destroyed no object with or without the header, or with versioning, so it does not show whether either helps in that order.
+
+So the loss cannot be prevented cheaply, but it is caught before it spreads. A merge that cannot read the file deletes nothing, and status names the run. If the commit replaced other files, the collector keeps those until it has read the new ones, after the delete delay. `tamp verify` names the file, and a producer's replay [takes its place](rebuilding-lost-outputs.md).
+
 ## Cost
 
 A spare copy stays until the next sweep of the whole folder. Python has pyarrow upload files of over 32 MiB in parts, so one lost answer sends such a file again, as a single request.

@@ -48,6 +48,8 @@ So from level 5 [the record of a job's inputs](../internal/core/runstore/making.
 | 32 bits of each input's digest, its *mark* | Which spare has a lost input's rows. Each spare is read once, so the work is linear. |
 | Whether the job dropped tombstones or deleted rows, and its rule of downsampling | What to do with the inputs, also after the table's rule has changed |
 | Each output's row count, if there are several | Where to cut the repeat. A key range would have kept deleted keys in the catalog. |
+| The offsets of each input that a commit from a log wrote | [Which stretches to replay](bugs/a-rebuild-forgot-old-offsets.md) |
+| Each deletion's number and the inputs that it covered, and how many rows went | [How to repeat them](bugs/an-inexact-rebuild-repeated-no-deletion.md) when no digest can match |
 
 [A rebuild](../tableops/rebuildsteps.go) still tries the one merge first, since it is the cheapest. It then makes each missing generation again, and checks it by its mark. With the guesses turned off, that alone rebuilt every lost file of 96 random histories.
 The record of a merge of ten files grows by about 55 bytes. A trace of over 20,000 ancestors now comes in several answers, where it was cut short.
@@ -60,7 +62,7 @@ Spares are looked for in packs too, by [their indexes](packs.md#the-design), at 
 
 - Once Tamp has deleted a merge's inputs, it has no record of them. If a store that was rolled back has them again, the rebuild guesses: all the spares in the lost file's range, or the earlier ones, with and without the packed ones. That fails if other cells have spares with the same keys.
 - A merge from before level 5 has no such record. For those the rebuild guesses as before, also that the table's present rule folded them. If a backup kept some of their inputs, it takes no result that does not match, even with consent.
-- A deletion is repeated only if the operator names it, since a finished deletion's keys are erased from the catalog on purpose. The command line takes one, and Go's call several.
+- A deletion is repeated only if the operator names it, since the catalog keeps only a short description of a finished one. Where no digest can match, [the name must match that](bugs/a-rebuild-believed-a-misnamed-deletion.md).
 - A transform is the user's own code, so only Go's call can be given it.
 - A merge drops or widens columns as the table does today, so a file from before such a change does not match. Consent takes the result, which lacks no row.
 - A replay takes a lost ingest's place after a drop of columns only if the commit is among those that the table remembers.

@@ -48,6 +48,41 @@ A loop is on a processor for only about 60% of its busy time, since nodes have o
 A run of 18 minutes had all but the second half of the first row, and half of the memory. Its machines were of another kind, and one lost a quarter of its time. It gave 12,000 jobs/s before the tenth minute, 6,400 to 8,800 for four, and then about 10,700.
 So the fall is still there. A scan reads every page of a table whose cells fall quiet, on the loop that commits. Moving scans and saves off that loop is the next thing to try. None of these three runs reached its check.
 
+## The fall, against the last release
+
+Is the fall still there? Three alternating runs of each build had one quiet machine of 32 cores, which the lab shared, and `GOMEMLIMIT=8GiB` on each node. Six runs of 20 minutes did not fit the time, so the size was kept and both delays were cut from ten minutes to 90 s:
+
+```sh
+tamp-lab bench scale --coordinator PROGRAM --duration 180s --window 15s --delete-delay 90s --quiet-after 90s --no-faults --check-through 1 --profile DIR
+```
+
+That leaves a shorter queue of garbage than the defaults do, and lets more cells fall quiet between their writes. Loading took 38 to 50 s, so the first cells fell quiet about 45 s after the clock started.
+
+| 20 million files, offered 20,000 jobs/s | cea13d4a | be3313b1 |
+| --- | --- | --- |
+| Jobs/s in the first 30 s | 18,700; 21,000; 20,000 | 20,500; 20,000; 18,400 |
+| Jobs/s in the third minute | 9,600; 11,700; 10,700 | 11,000; 11,000; 10,400 |
+| Commit p99 in the worst 15 s | 2.5; 2.4; 1.7 s | 2.3; 1.2; 1.0 s |
+| Cores of a node in the third minute | 6.4 to 6.6 | 6.6 to 6.7 |
+
+**The rate halves in both builds, and the ranges overlap. None of the six runs reached its check.** In four, writers that were minutes behind went on until a time limit ended the run; the lab now drops that work.
+In one run of each build, the lab stopped when an ingest heard that it was late, 20 to 60 s after merging was paused. Why its lease ran out was not traced.
+
+These are shares of the three nodes' CPU in the third minute, with all that each calls:
+
+| Work | cea13d4a | be3313b1 |
+| --- | --- | --- |
+| Applying the log | 13.5 to 15.6% | 15.1 to 16.3% |
+| Go's collector; allocating | 10.3 to 11.7%; 9.6 to 9.9% | 11.5 to 11.8%; 9.7 to 9.8% |
+| Choosing garbage to delete (`collector.DueRound`) | 6.5 to 9.8% | 9.2 to 9.4% |
+| Of that, `Garbage.waitsAfter` | 4.5 to 6.8% | 6.4 to 6.8% |
+| System calls | 7.8 to 9.2% | 7.8 to 8.2% |
+| Planning | 5.5 to 6.6% | 5.9 to 7.5% |
+| Shedding memory | 4.1 to 5.7% | 5.1 to 5.8% |
+
+No one cause would give the rate back. The clearest waste is `waitsAfter`, which asks whether a merge's output is still in the store as garbage. For an output that is not, it reads up to 65,536 later records, and the next round's view reads them again.
+Keeping that index from one round to the next could save at most 7%. It was not tried, since the answer decides which files are checked before a deletion, and a stale one could lose rows.
+
 ## A million tables, again
 
 Three coordinators had 40 million files, 2,000 jobs/s and their page cache. These machines were at times a fifth short of their CPU too, and still met the targets that the first had missed, so much of that miss was probably the machines'.

@@ -12,6 +12,8 @@ The store's disks must hold 800 GB of inputs and as much of outputs, at 24 GB a 
 
 Those runs left a fourth question: what limits the deleting of inputs on this store, and does each change to it help? That needs the eight filers and few writers, so 24 machines answer it.
 
+A fifth question came last: with short first batches, and sweeps that skip what is already gone, is the garbage gone at 2 GB/s at full size?
+
 ## Method
 
 The machines, the store and the workload were those of [the earlier runs](where-the-time-goes.md#method), with files of 2 MB as a backlog of 790 GB. TLS and credentials were on between all of Tamp's programs, and TLS between each of them and its machine's S3 gateway. SeaweedFS's own traffic was plain.
@@ -81,9 +83,33 @@ The smaller cluster had the same coordinators, master and filers, and twelve mac
 
 The load balancer and the wider limit changed less than runs differ, so neither was kept. Shared looks and waiting sweeps were not timed apart.
 
+## At full size again
+
+One run of 93b7a41b had the same workload with a new seed, no faults, and new machines. The store had ten filers in place of eight, and [Redis as a cluster](four-times-the-burst.md#what-stopped-it) on them.
+
+| | |
+| --- | --- |
+| **The backlog was merged in** | **228 s: 3.5 GB/s** |
+| **The garbage was gone in** | **333 s: 2.4 GB/s** |
+| The limit for merging | About 170 s. The store and the network took 45 core seconds for each GB, compression and checksums add about 10, and the hosts left 261 cores. |
+| Writing: half, 90% and the last machine | 297, 299 and 301 s |
+| Merging: the same | 224, 226 and 228 s |
+| Deleting, by shard: the same | 191, 266 and 333 s |
+| A job's verdict: median, p99 and slowest | 22, 109 and 268 ms |
+| A listing: p99 and slowest | 99 ms, 1.3 s |
+| The 100 machines, while merging | 80% busy, 13% taken by the host, 7% idle. The workers took 25 core seconds for each GB. |
+| The slots' time | Merging 43%, the last upload 38%, opening inputs 10%, waiting for a core 7% |
+| Attempts that did not commit; rows read back | 8; all 128 billion |
+| Why the last were last | One shard's deleting ended 67 s after nine tenths had. It was probably the busiest table's again. |
+
+So the whole job beat 2 GB/s in two of the three runs without faults. This one did 68% of the earlier control that reads its outputs back, on other machines, so **the target of 90% is still missed**.
+
+**Sweeps still deleted 47,000 files a second time.** A sweep now asks the store again for its orphans while deletes are slow, and that showed no gain here. Of those files, 28,000 were deleted half a minute after the last garbage, when deletes were no longer slow.
+A better test would be the age of the listing. That is not built.
+
 ## What failed, and what stands in the way
 
-- **Shared looks and waiting sweeps did not help at full size.** The third run had them, and its garbage took 551 s against the first's 348. Its master and one filer lost 41% and 61% to their hosts, and every delete takes a lock through those. That may be the whole cause, but no run shows it. Short first batches have not run at full size.
-- **A slow sweep deletes again what has just been deleted.** It did so for about 5,000 files in the first run, 43,000 in the second and 47,000 in the third, where its waiting made each listing older. Asking the store again first would save most of that.
+- **Shared looks and waiting sweeps did not help at full size.** The third run had them, and its garbage took 551 s against the first's 348. Its master and one filer lost 41% and 61% to their hosts, and every delete takes a lock through those. That may be the whole cause, but no run shows it.
+- **A slow sweep deletes again what has just been deleted.** It did so for about 5,000 files in the first run, 43,000 in the second and 47,000 in the third, where its waiting made each listing older. Asking the store again first [has not cured that](#at-full-size-again).
 - **A wrong guess:** that one gateway was the limit, and a load balancer the cure. With 1,200 keys a second, the smaller cluster stays far below the probe's 4,500, for a reason that is not found.
-- The runs took about 415 core hours.
+- The runs took about 530 core hours.

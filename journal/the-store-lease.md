@@ -61,3 +61,4 @@ So either that power cut costs a whole lease, or the image serves beside its ori
 | The lease ends when saving stops. | That stops service when the coordinators' keys expire, which is what workers' looks are for. |
 | Workers write the links. | Every worker could then write the cluster's history, and the bucket's policy bars them from that folder. |
 | Workers write signed links into a folder of their own, which a recovery reads. | This would work. A recovery with no disk needs a key to check them by, and turns, trimming, erasure and the simulator's ledger would each need a second kind of link. It was too large to make safe in the time. |
+| Workers write a tail that only a salvage reads. | [A trial](a-tail-through-workers.md) brought the commits back, but could be forged. |

@@ -135,12 +135,12 @@ func (o ExportOptions) exportBackup(ctx context.Context, vault *backup.Vault, in
 	for shard := range in.Shards {
 		state, err := vault.Load(ctx, in, shard)
 		if err == nil {
-			err = vault.EncryptAs(state.Settings())
+			err = vault.EncryptAs(state.Reader().Settings())
 		}
 		if err != nil {
 			return ExportReport{}, fmt.Errorf("the manifest is incomplete: %w", err)
 		}
-		for t := range state.TablesAfter(0) {
+		for t := range state.Reader().TablesAfter(0) {
 			name := t.Spec().GetName()
 			if t.Dropped() || len(o.Tables) > 0 && !slices.Contains(o.Tables, name) {
 				continue

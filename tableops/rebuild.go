@@ -2,6 +2,7 @@ package tableops
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,7 @@ import (
 	"github.com/quarrystone/tamp/format/sstable"
 	"github.com/quarrystone/tamp/internal/builtin"
 	"github.com/quarrystone/tamp/internal/core/ancestry"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
@@ -35,12 +37,13 @@ type RebuildOptions struct {
 	// DryRun only looks for the ancestors. It merges nothing, so it cannot tell whether the result would match.
 	DryRun bool
 	// AcceptDataLoss lets the merge of the surviving ancestors take a file's place although its rows differ.
-	// In a newest-wins table, a key whose last write is lost then shows an older value.
+	// In a newest-wins table, a key whose last write is lost then shows an older value. It needs an admin's credential.
 	AcceptDataLoss bool
 	// UndoDeletions lets AcceptDataLoss go on in a table from which rows have been deleted, although they may come back.
 	UndoDeletions bool
 	// Deleted are deletions of rows that the lost files had been through, which the catalog forgets once they are done.
-	// A rebuild repeats them on the ancestors. Only their keys and their predicates count, and a wrong one changes nothing.
+	// A rebuild repeats them on the ancestors. Only their keys and their predicates count, and a wrong one is never carried out.
+	// With AcceptDataLoss, they must be just those that the files had been through, oldest first, and the table must still record them.
 	Deleted []*tampv1.DeleteRowsRequest
 	// Transform is that of the table's workers, if they downsample by one. A rebuild then repeats that step too.
 	Transform format.Transform
@@ -50,6 +53,8 @@ type RebuildOptions struct {
 type RebuiltFile struct {
 	// Old is the file as the catalog had it. New has taken its place, or is nil.
 	Old, New *tampv1.File
+	// Removed is set if AcceptDataLoss has taken Old out of the table, since files that share its keys have or will get all its surviving rows.
+	Removed bool
 	// Exact is set if New has just the rows of Old.
 	Exact bool
 	// Obstacle says why the file could not be rebuilt exactly. It is "" if it was, or in a dry run if nothing is seen to prevent it.
@@ -60,8 +65,11 @@ type RebuiltFile struct {
 	Survivors, Lost []string
 	// Ingests are the commits of producers that match a file which has no ancestors. A replay of one takes the file's place.
 	Ingests []*tampv1.PastIngest
-	// Stretches are the table's remembered commits with offsets. Only a replay of the very same offsets can stand in for lost rows.
+	// Stretches are the commits with offsets that wrote the lost files. Only a replay of the very same offsets can stand in for those.
 	Stretches []*tampv1.PastIngest
+	// StretchesGuessed is set if a lost file does not say which commit wrote it, as in a copy of a table, or if that had no offsets.
+	// Stretches then has all the table's remembered commits too, which may have none of the lost rows.
+	StretchesGuessed bool
 	// Spares are the objects that no table lists, such as the uploads of a replay, which gave New the rows that the store had lost.
 	Spares []string
 }
@@ -94,7 +102,7 @@ func (c Cluster) Rebuild(ctx context.Context, o RebuildOptions) (report []Rebuil
 		for _, f := range run.Files {
 			if _, isBad := slices.BinarySearch(bad, f.Path); isBad {
 				cell := &tampv1.Run{Partition: run.Partition, Window: run.Window, WindowSeconds: run.WindowSeconds}
-				jobs = append(jobs, &rebuild{RebuildOptions: o, RebuiltFile: RebuiltFile{Old: proto.CloneOf(f)}, conn: conn, store: store, table: table, cell: cell})
+				jobs = append(jobs, &rebuild{RebuildOptions: o, RebuiltFile: RebuiltFile{Old: proto.CloneOf(f)}, cluster: c, conn: conn, store: store, table: table, cell: cell})
 			}
 		}
 		return nil
@@ -112,25 +120,45 @@ func (c Cluster) Rebuild(ctx context.Context, o RebuildOptions) (report []Rebuil
 	spares := newSpares(conn, store, table)
 	for _, job := range jobs {
 		job.deletions, job.spares, job.found, job.standIns = deletions, spares, map[string]*tampv1.File{}, map[string]string{}
-		if err := job.run(ctx); err != nil {
-			return report, fmt.Errorf("cannot rebuild %q: %w", job.Old.Path, err)
-		}
-		report = append(report, job.RebuiltFile)
 	}
-	return report, nil
+	return rebuildAll(ctx, jobs)
+}
+
+// rebuildAll makes the exact rebuilds first, since the others must leave out the rows of those. After an error, it reports only the files that it has mended.
+func rebuildAll(ctx context.Context, jobs []*rebuild) (report []RebuiltFile, err error) {
+	each := func(do func(*rebuild) error) {
+		for i := 0; i < len(jobs) && err == nil; i++ {
+			if err = do(jobs[i]); err != nil {
+				err = fmt.Errorf("cannot rebuild %q: %w", jobs[i].Old.Path, err)
+			}
+		}
+	}
+	each(func(job *rebuild) error { return job.run(ctx) })
+	numbers := deletionNumbers(jobs)
+	each(func(job *rebuild) error { return job.settle(ctx, numbers) })
+	for _, job := range jobs {
+		if err == nil || job.New != nil || job.Removed {
+			report = append(report, job.RebuiltFile)
+		}
+	}
+	return report, err
 }
 
 // A rebuild is the job for one file.
 type rebuild struct {
 	RebuildOptions
 	RebuiltFile
-	conn   *connection
-	store  *s3store.Store
-	table  *tampv1.Table
-	cell   *tampv1.Run
-	format format.Format
-	// sharesKey is set if another file may have gone on with the lost one's first or last key.
-	sharesKey bool
+	cluster Cluster
+	conn    *connection
+	store   *s3store.Store
+	table   *tampv1.Table
+	cell    *tampv1.Run
+	format  format.Format
+	// neighbours are the live files that may have gone on with the lost one's first or last key, among all those of its cell.
+	neighbours, cellFiles []liveFile
+	// traced is the lost file's history. unmatched is the plan of its ancestors, if they have given no match.
+	traced    *tampv1.FileTrace
+	unmatched *ancestry.Plan
 	// found has the ancestors that were looked for. Nil stands for one that is not in the store.
 	found map[string]*tampv1.File
 	// standIns has, by a lost ancestor's path, that of the spare which is found in its place.
@@ -144,6 +172,7 @@ func (r *rebuild) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	r.traced = trace
 	plan, err := r.plan(ctx, trace, ancestry.Plain)
 	if err != nil {
 		return err
@@ -157,7 +186,9 @@ func (r *rebuild) run(ctx context.Context) error {
 			return err
 		}
 	}
-	r.Ingests, r.Stretches = trace.Ingests, trace.Stretches
+	// Nobody can replay the commit by which a restore filled the table.
+	r.Ingests = slices.DeleteFunc(trace.Ingests, func(in *tampv1.PastIngest) bool { return rules.RestoredFrom(in.Producer) != 0 })
+	r.Stretches, r.StretchesGuessed = stretchesOf(plan.Lost, trace)
 	r.Survivors = slices.DeleteFunc(slices.Concat(plan.Inputs, plan.SetAside), func(path string) bool { return r.standIns[path] != "" })
 	if len(trace.Merges) > 0 {
 		r.Lost = plan.Lost
@@ -179,7 +210,8 @@ func (r *rebuild) run(ctx context.Context) error {
 	if err := r.search(ctx, trace, plan); err != nil || r.New != nil || r.Obstacle != "" {
 		return err
 	}
-	return r.settle(ctx, trace, plan)
+	r.unmatched = &plan
+	return nil
 }
 
 // Only tests ask for smaller answers than the default.
@@ -205,6 +237,28 @@ func (r *rebuild) trace(ctx context.Context) (*tampv1.FileTrace, error) {
 	}
 	slices.SortStableFunc(whole.Merges, func(a, b *tampv1.PastMerge) int { return r.spares.byToken(b.Prefix+"0", a.Prefix+"0") })
 	return whole, nil
+}
+
+// stretchesOf returns the commits with offsets that may have written some lost ancestors, by producer and offset.
+func stretchesOf(lost []string, trace *tampv1.FileTrace) (found []*tampv1.PastIngest, guessed bool) {
+	byPath := map[string][]*tampv1.PastIngest{}
+	for _, merge := range trace.Merges {
+		for _, in := range merge.Ingests {
+			path := merge.Inputs[in.Input]
+			byPath[path] = append(byPath[path], &tampv1.PastIngest{Producer: in.Producer, From: in.From, Sequence: in.Sequence})
+		}
+	}
+	for _, path := range lost {
+		found = append(found, byPath[path]...)
+	}
+	if guessed = slices.ContainsFunc(lost, func(path string) bool { return byPath[path] == nil }); guessed {
+		found = append(found, trace.Stretches...)
+	}
+	inOrder := func(a, b *tampv1.PastIngest) int {
+		return cmp.Or(cmp.Compare(a.Producer, b.Producer), cmp.Compare(a.Sequence, b.Sequence))
+	}
+	slices.SortFunc(found, inOrder)
+	return slices.CompactFunc(found, func(a, b *tampv1.PastIngest) bool { return inOrder(a, b) == 0 }), guessed
 }
 
 func (r *rebuild) newestWins() bool {
@@ -304,45 +358,8 @@ func (r *rebuild) keys() format.KeyRange {
 	return format.KeyRange{Min: r.Old.MinKey, Max: append([]byte{}, r.Old.MaxKey...)}
 }
 
-// refusalOfInexact says why a result with other rows must not be committed even with consent, or returns "".
-func (r *rebuild) refusalOfInexact(trace *tampv1.FileTrace, plan ancestry.Plan) string {
-	switch {
-	case r.newestWins() && plan.OrderGuessed:
-		return "the order of its ancestors is not known, so overwritten values may show again"
-	case r.sharesKey && mayHaveBeenCut(trace):
-		return "it shares a key with another file, whose rows the result may repeat"
-	case len(plan.SetAside) > 0 && len(plan.Lost) > 0:
-		return fmt.Sprintf("%q may have rows that the result lacks", plan.SetAside[0])
-	case r.table.LastDeletion > 0 && !r.UndoDeletions && len(r.deletions) > 0:
-		// Without a matching digest, a mistyped deletion would remove sound rows, and a right one could remove later writes.
-		return "a named deletion is repeated only if the result then matches, so deleted rows may come back. To go ahead, add --undo-deletions, and then repeat the deletions"
-	case r.table.LastDeletion > 0 && !r.UndoDeletions:
-		return "rows that have been deleted from the table may come back, which needs --undo-deletions"
-	}
-	return ""
-}
-
-// settle follows a search that found no match. It says how the plain merge of the survivors differs, and commits it if it may.
-func (r *rebuild) settle(ctx context.Context, trace *tampv1.FileTrace, plan ancestry.Plan) error {
-	err := r.try(ctx, recipe{inputs: r.inRange(plan.Inputs)}, func(file *tampv1.File) bool {
-		refusal := r.refusalOfInexact(trace, plan)
-		if r.hasRowsTooMany(file) {
-			refusal = "it has more rows than the file had, so some may be repeated or outdated"
-		}
-		if r.Obstacle, r.Refused = r.describeMismatch(file), file == nil || refusal != ""; refusal != "" {
-			r.Obstacle += ". The result is not taken even with consent, because " + refusal
-		}
-		return r.AcceptDataLoss && !r.Refused
-	})
-	if bad, ok := errors.AsType[*worker.BadInputError](err); ok {
-		r.Obstacle = fmt.Sprintf("its ancestor %q cannot be merged: %v", bad.Path, bad.Err)
-		return nil
-	}
-	return err
-}
-
-// try merges by a recipe. It commits the result if that has the lost file's rows, or if takeInexact says so.
-func (r *rebuild) try(ctx context.Context, how recipe, takeInexact func(*tampv1.File) bool) error {
+// try merges by a recipe, and commits the result if that has the lost file's rows.
+func (r *rebuild) try(ctx context.Context, how recipe) error {
 	ingest, err := r.conn.beginCopy(ctx, r.Table)
 	if err != nil {
 		return err
@@ -352,14 +369,19 @@ func (r *rebuild) try(ctx context.Context, how recipe, takeInexact func(*tampv1.
 	file, err := r.produce(ctx, ingest, how)
 	if err == nil && !hasSameRows(r.Old, file) && file.GetTombstones() > 0 && r.Old.GetTombstones() == 0 {
 		var purged *tampv1.File
-		if purged, err = r.merge(ctx, ingest, how, true); hasSameRows(r.Old, purged) {
+		if purged, err = r.merge(ctx, ingest, "purged-", how, true); hasSameRows(r.Old, purged) {
 			file = purged
 		}
 	}
-	exact, kind := hasSameRows(r.Old, file), tampv1.Rebuild_REBUILD_EXACT
-	if err != nil || !exact && !takeInexact(file) {
+	if err != nil || !hasSameRows(r.Old, file) {
 		return err
 	}
+	return r.commit(ctx, ingest, file, how.spares)
+}
+
+// commit puts a file in the lost one's place.
+func (r *rebuild) commit(ctx context.Context, ingest *client.Ingest, file *tampv1.File, spares []string) error {
+	exact, kind := hasSameRows(r.Old, file), tampv1.Rebuild_REBUILD_EXACT
 	if !exact {
 		kind = tampv1.Rebuild_REBUILD_INEXACT
 	}
@@ -369,25 +391,10 @@ func (r *rebuild) try(ctx context.Context, how recipe, takeInexact func(*tampv1.
 	if _, err := ingest.CommitRebuild(committing, r.Old.Path, run, kind); err != nil {
 		return err
 	}
-	if r.New, r.Exact, r.Spares = file, exact, slices.Concat(how.spares, slices.Sorted(maps.Values(r.standIns))); exact {
+	if r.New, r.Exact, r.Spares = file, exact, slices.Concat(spares, slices.Sorted(maps.Values(r.standIns))); exact {
 		r.Obstacle = ""
 	}
 	return nil
-}
-
-// hasRowsTooMany reports whether a result has more rows than the lost file, with nothing to explain that. It happens if
-// an ancestor descends from another through a merge that the catalog has forgotten, or if they are out of order.
-func (r *rebuild) hasRowsTooMany(file *tampv1.File) bool {
-	explained := r.table.LastDeletion > 0 || r.table.Spec.Downsampling != nil || r.newestWins() && len(r.Lost) > 0
-	return !explained && file.GetRows()-file.GetTombstones() > r.Old.Rows
-}
-
-func (r *rebuild) describeMismatch(file *tampv1.File) string {
-	mismatch := fmt.Sprintf("its surviving ancestors give %s, which do not match its %s and their digest", words.Plural(file.GetRows(), "row"), words.Plural(r.Old.Rows, "row"))
-	if lost := r.lostAncestors(); lost != "" {
-		return lost + ", and " + mismatch
-	}
-	return mismatch + ". A deletion that is not named to the rebuild, a downsampling by your own transform or a change of columns has that effect"
 }
 
 // produce merges, unless the lost file has no digest, as Python's have none. Only a spare with its very bytes can then be shown to
@@ -395,7 +402,7 @@ func (r *rebuild) describeMismatch(file *tampv1.File) string {
 func (r *rebuild) produce(ctx context.Context, ingest *client.Ingest, how recipe) (*tampv1.File, error) {
 	old := r.Old
 	if hasDigest := old.Digest != nil || old.ColumnDigest != nil; hasDigest || len(how.spares) != 1 || len(how.inputs) != 1 {
-		return r.merge(ctx, ingest, how, false)
+		return r.merge(ctx, ingest, "", how, false)
 	}
 	spare := r.found[how.spares[0]]
 	if r.table.Spec.Format != parquet.Name || old.Checksum == nil || spare.Bytes != old.Bytes {
@@ -423,13 +430,9 @@ func (r *rebuild) produce(ctx context.Context, ingest *client.Ingest, how recipe
 
 // merge returns the rows of the inputs that lie in the lost file's range, as one file, or nil if there are none.
 // The rows on either side go to other outputs, which are never committed.
-func (r *rebuild) merge(ctx context.Context, ingest *client.Ingest, how recipe, dropTombstones bool) (*tampv1.File, error) {
+func (r *rebuild) merge(ctx context.Context, ingest *client.Ingest, step string, how recipe, dropTombstones bool) (*tampv1.File, error) {
 	if len(how.inputs) == 0 {
 		return nil, nil
-	}
-	step := ""
-	if dropTombstones {
-		step = "purged-"
 	}
 	files, err := r.mergeAs(ctx, ingest, step, how.inputs, &tampv1.Job{
 		MayDropTombstones: dropTombstones, Rewrite: how.rewrite, CutKeys: [][]byte{r.Old.MinKey, append(slices.Clone(r.Old.MaxKey), 0)},

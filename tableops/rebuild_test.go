@@ -69,15 +69,18 @@ func mergeAll(t *testing.T, table string) []*tampv1.File {
 	return liveFiles(t, table)
 }
 
-func requireRows(t *testing.T, table string, want ...string) {
-	t.Helper()
+func rowsOf(t *testing.T, table string) (got []string) {
 	listing := must(startCluster().Client.List(t.Context(), &tampv1.ListFilesRequest{Table: table}))
-	var got []string
 	check(format.Scan(t.Context(), store(), sstable.Format, listing.Table.Spec, listing.Runs, func(_ *tampv1.Run, row *format.Row) error {
 		got = append(got, fmt.Sprintf("%s=%s", row.Key, row.Value))
 		return nil
 	}))
-	if !slices.Equal(got, want) {
+	return got
+}
+
+func requireRows(t *testing.T, table string, want ...string) {
+	t.Helper()
+	if got := rowsOf(t, table); !slices.Equal(got, want) {
 		t.Fatalf("the table has %q, want %q", got, want)
 	}
 }

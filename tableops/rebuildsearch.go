@@ -60,7 +60,7 @@ func (s *search) goesOn() bool { return s.left > 0 && s.New == nil && s.err == n
 func (s *search) tryOnce(ctx context.Context, how recipe) bool {
 	if key := strings.Join(how.inputs, "\x00") + how.rewrite.String(); len(how.inputs) > 0 && !s.tried[key] {
 		s.tried[key], s.left = true, s.left-1
-		s.err = s.try(ctx, how, func(*tampv1.File) bool { return false })
+		s.err = s.try(ctx, how)
 		if _, isBad := errors.AsType[*worker.BadInputError](s.err); isBad {
 			s.err = nil // Another recipe may do without that file.
 		}
@@ -81,7 +81,7 @@ func (s *search) tryOrders(ctx context.Context, trace *tampv1.FileTrace) {
 		for _, reading := range []ancestry.Reading{ancestry.Plain, ancestry.WithDeadEnds, ancestry.KeysWrittenAgain} {
 			var plan ancestry.Plan
 			// In an append-only table, the order changes no digest, unless it decides which of a key's files has a row.
-			if plan, s.err = s.plan(ctx, guess, reading); s.err != nil || !s.tryOnce(ctx, recipe{inputs: s.inRange(plan.Inputs)}) || !s.newestWins() && !s.sharesKey {
+			if plan, s.err = s.plan(ctx, guess, reading); s.err != nil || !s.tryOnce(ctx, recipe{inputs: s.inRange(plan.Inputs)}) || !s.newestWins() && len(s.neighbours) == 0 {
 				return
 			}
 		}

@@ -4,7 +4,8 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format"
@@ -12,34 +13,41 @@ import (
 )
 
 // A merge may end a file within a key. The ancestors' rows in that file's range of keys then include some of its neighbour's.
-// Only the digest can say where the lost rows begin, so there is no inexact rebuild of such a file: it could list a row twice.
+// An exact rebuild finds the lost rows among them by their digest. For an inexact one, see rebuildneighbours.go.
 
-// noteSharedKeys marks the jobs whose file begins with the last key of another live file of its cell, or ends with the first.
+// A liveFile has a job if it is lost too.
+type liveFile struct {
+	*tampv1.File
+	job *rebuild
+}
+
+// noteSharedKeys gives each job the other live files of its cell that end with its file's first key, or begin with its last.
 func noteSharedKeys(ctx context.Context, conn *connection, table *tampv1.Table, jobs []*rebuild) error {
 	if len(jobs) == 0 || !table.GetSpec().SplitsKeys() {
 		return nil
 	}
-	byCell := map[cellKey][]*rebuild{}
+	byCell, byPath := map[cellKey][]liveFile{}, map[string]*rebuild{}
 	for _, job := range jobs {
-		cell := cellKey{job.cell.Partition, job.cell.Window}
-		byCell[cell] = append(byCell[cell], job)
+		byCell[cellKey{job.cell.Partition, job.cell.Window}], byPath[job.Old.Path] = nil, job
 	}
-	return eachLiveRunOf(ctx, conn, table.Spec.Name, func(*tampv1.Table) {}, func(run *tampv1.Run) error {
-		for _, job := range byCell[cellKey{run.Partition, run.Window}] {
-			job.sharesKey = job.sharesKey || slices.ContainsFunc(run.Files, func(f *tampv1.File) bool {
-				return f.Path != job.Old.Path && (bytes.Equal(f.MinKey, job.Old.MaxKey) || bytes.Equal(f.MaxKey, job.Old.MinKey))
-			})
+	err := eachLiveRunOf(ctx, conn, table.Spec.Name, func(*tampv1.Table) {}, func(run *tampv1.Run) error {
+		cell := cellKey{run.Partition, run.Window}
+		if _, wanted := byCell[cell]; wanted {
+			for _, f := range run.Files {
+				byCell[cell] = append(byCell[cell], liveFile{proto.CloneOf(f), byPath[f.Path]})
+			}
 		}
 		return nil
 	})
-}
-
-// mayHaveBeenCut is false if each merge behind a file is known to have had one output. All the ancestors' rows then went to
-// that file, so a neighbour has none of them, even with the same key. In an unsorted table, all files have the same key.
-func mayHaveBeenCut(trace *tampv1.FileTrace) bool {
-	return slices.ContainsFunc(trace.GetMerges(), func(merge *tampv1.PastMerge) bool {
-		return merge.Making == nil || len(merge.Making.OutputRows) > 0 || len(merge.OtherPrefixes) > 0
-	})
+	for _, job := range jobs {
+		job.cellFiles = byCell[cellKey{job.cell.Partition, job.cell.Window}]
+		for _, f := range job.cellFiles {
+			if f.job != job && (bytes.Equal(f.MinKey, job.Old.MaxKey) || bytes.Equal(f.MaxKey, job.Old.MinKey)) {
+				job.neighbours = append(job.neighbours, f)
+			}
+		}
+	}
+	return err
 }
 
 type cellKey struct {

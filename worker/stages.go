@@ -52,7 +52,10 @@ func (w *worker) logStages(lease *client.Lease, task *Task) (ended func()) {
 	}
 	task.stages = &stages{since: time.Now()}
 	return func() {
-		attributes := append(attemptOf(lease), "input_bytes", task.inputBytes())
+		attributes := append(attemptOf(lease), "input_bytes", task.inputBytes(), "slice", task.Job.GetSlice() != nil)
+		if inputs := task.Job.GetInputs(); len(inputs) > 0 {
+			attributes = append(attributes, "window", inputs[0].GetWindow())
+		}
 		for i, spent := range task.stages.enter(finishing) {
 			attributes = append(attributes, stageNames[i], spent)
 		}

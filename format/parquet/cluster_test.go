@@ -72,7 +72,7 @@ func TestAClusterMergesFilesAndTakesOnlyTheFirstTypeOfANewColumn(t *testing.T) {
 	_, err = parquet.CreateTable(ctx, c, spec)
 	must(err)
 	otherOrder, otherPolicy := newTable("v").spec, newTable("k").spec
-	otherOrder.Policy = spec.Policy
+	otherOrder.Policy, otherPolicy.Policy.FanIn = spec.Policy, 7
 	for _, other := range []*tampv1.TableSpec{otherOrder, otherPolicy} {
 		if _, err := parquet.CreateTable(ctx, c, other); !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_EXISTS) {
 			t.Fatalf("creating %v: %v", other, err)

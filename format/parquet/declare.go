@@ -23,6 +23,11 @@ func specWith(table *tampv1.TableSpec, s *columns.Schema) *tampv1.TableSpec {
 	return table
 }
 
+func declaresColumns(table *tampv1.TableSpec) bool {
+	c, err := newCodec(table)
+	return err == nil && len(c.table.Columns) > 0
+}
+
 // WithStoredColumns returns a table's spec. If that declares no columns, as after an import that did not check the store, it
 // returns a copy that has those of the files that list gives. A writer must add its own to these, or it hides them.
 func WithStoredColumns(ctx context.Context, store worker.Store, table *tampv1.TableSpec, list func() (*tampv1.Listing, error)) (*tampv1.TableSpec, error) {
@@ -33,6 +38,11 @@ func WithStoredColumns(ctx context.Context, store worker.Store, table *tampv1.Ta
 	listing, err := list()
 	if err != nil {
 		return nil, err
+	}
+	// A writer's copy of the spec may be older than the table's first commit. That commit has declared the stored columns,
+	// and the cluster will merge this writer's with them.
+	if declaresColumns(listing.GetTable().GetSpec()) {
+		return table, nil
 	}
 	var mu sync.Mutex
 	task := worker.NewTask(&tampv1.Lease{Table: table}, store, nil)

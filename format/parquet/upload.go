@@ -63,6 +63,10 @@ func UploadRuns(ctx context.Context, c *client.Client, store worker.Store, inges
 // writerOf returns one that is ready to upload a file.
 func writerOf(ctx context.Context, c *client.Client, store worker.Store, ingest *client.Ingest, place Place, file io.ReaderAt, size int64) (*Writer, error) {
 	table, err := WithStoredColumns(ctx, store, ingest.Table, func() (*tampv1.Listing, error) {
+		// Every upload of a flush may come here, so a large table is listed only if it really declares no columns.
+		if current, err := c.GetTable(ctx, ingest.Table.GetName()); err == nil && declaresColumns(current.GetSpec()) {
+			return &tampv1.Listing{Table: current}, nil
+		}
 		return c.List(ctx, &tampv1.ListFilesRequest{Table: ingest.Table.GetName(), ReadsPacks: true})
 	})
 	if err != nil {

@@ -22,9 +22,9 @@ const (
 type Shard interface {
 	Leads() bool
 	// Inspect shows the catalog as this replica has it, which may be behind. It sends no message.
-	Inspect(context.Context, func(*catalog.Catalog)) error
+	Inspect(context.Context, func(*catalog.Reader)) error
 	// Read shows a catalog that includes everything acknowledged before the call.
-	Read(context.Context, func(*catalog.Catalog)) error
+	Read(context.Context, func(*catalog.Reader)) error
 }
 
 // A Step does some of a chore, and says how long to rest before the next.

@@ -104,7 +104,7 @@ func findNode(ctx context.Context, cl *client.Client, nodes addresses, willDo fu
 			next = `See "tamp status"`
 		default:
 			states = append(states, r.address+" is up, but in no cluster")
-			next = `Make a cluster with "tamp init"`
+			next = `Make a cluster with "tamp init". If these nodes had one and lost their disks, run "tamp recover" instead`
 		}
 	}
 	slices.Sort(states)

@@ -86,10 +86,12 @@ func (c *serverCmd) Run(ctx context.Context, out *console) (err error) {
 }
 
 type storeCmd struct {
-	Data       string `required:"" placeholder:"DIR" help:"The folder for the objects. Its file system must have extended attributes."`
-	Listen     string `default:"127.0.0.1:7403" help:"The address to serve on."`
-	Bucket     string `default:"tamp" help:"A bucket to make if it is missing."`
-	NoSync     bool   `help:"Acknowledge writes before they are on disk. A power cut can then lose committed files."`
+	Data   string `required:"" placeholder:"DIR" help:"The folder for the objects. Its file system must have extended attributes."`
+	Listen string `default:"127.0.0.1:7403" help:"The address to serve on."`
+	Bucket string `default:"tamp" help:"A bucket to make if it is missing."`
+	NoSync bool   `help:"Acknowledge writes before they are on disk. A power cut can then lose committed files."`
+	// PlainFiles lets other programs read and copy every object in the folder. It is off because the whole job on small files
+	// then takes about twice as long. See journal/small-objects-in-segments.md.
 	PlainFiles bool   `help:"Keep every object as a file, where small ones are otherwise in a database. Small writes are then several times slower."`
 	Secrets    string `placeholder:"DIR" help:"A folder with tls.crt and tls.key, such as \"store\" of \"tamp secure\". It turns TLS on."`
 	Insecure   bool   `help:"Allow an address other than loopback without --secrets. Requests are signed, but not encrypted."`

@@ -23,7 +23,7 @@ type tableRebuildCmd struct {
 	tableArg
 	Contents       bool     `help:"Also find files that have the right size and other rows, by reading the whole table."`
 	DryRun         bool     `commandLineOnly:"" help:"Only look for the files to merge."`
-	AcceptDataLoss bool     `commandLineOnly:"" help:"Where the result does not match, take it all the same. Rows are then missing, and in a newest-wins table older values may show again."`
+	AcceptDataLoss bool     `commandLineOnly:"" help:"Where the result does not match, take it all the same. Rows are then missing, and in a newest-wins table older values may show again. It needs an admin."`
 	UndoDeletions  bool     `commandLineOnly:"" help:"With --accept-data-loss: go on in a table from which rows have been deleted, although they may come back. Then repeat those deletions."`
 	DeletedWhere   []string `placeholder:"PREDICATE" sep:"none" commandLineOnly:"" help:"Repeat on the ancestors a deletion that had this --where."`
 	DeletedKey     []string `placeholder:"KEY" sep:"none" commandLineOnly:"" help:"The same for its --key. It may be repeated."`
@@ -107,7 +107,7 @@ func rebuildTable(ctx context.Context, out *console, flags connectFlags, o table
 		files, err := cluster.Rebuild(ctx, o)
 		left := 0
 		for _, f := range files {
-			if printRebuilt(out, o.Table, f); f.New == nil {
+			if printRebuilt(out, o.Table, f); f.New == nil && !f.Removed {
 				left++
 			}
 		}
@@ -135,6 +135,8 @@ func printRebuilt(out *console, table string, f tableops.RebuiltFile) {
 	case f.Obstacle == "":
 		say("Would rebuild %s from %s.", what, words.Plural(len(f.Survivors), "file"))
 		return
+	case f.Removed:
+		say("Removed %s, since %s. Any rows that survive go to the files that share its keys.", what, f.Obstacle)
 	case f.New != nil:
 		say("Replaced %s by a file of %s, since %s.", what, words.Plural(f.New.Rows, "row"), f.Obstacle)
 	default:
@@ -149,16 +151,20 @@ func printRebuilt(out *console, table string, f tableops.RebuiltFile) {
 		}
 	}
 	switch name("Lost ancestor", f.Lost); {
-	case f.New != nil && len(f.Lost) > 0:
+	case (f.New != nil || f.Removed) && len(f.Lost) > 0:
 		say("  Write the rows of those again, with a new sequence or none.")
-	case f.New != nil:
+	case f.New != nil || f.Removed:
 	case f.Refused:
 		name("Kept ancestor", f.Survivors)
-		say(`  Do not remove the file before you have saved the rows of those. See "Rebuilding a file" in docs/data.md.`)
+		if len(f.Lost) > 0 {
+			say("  First put back what is lost, or have its producers replay their latest sequences, and repeat this. Name any deletions that the file has been through.")
+			sayStretches(say, f)
+		}
+		say(`  Removing the file lets Tamp delete the kept ancestors, so first save the rows that you need. See "Rebuilding a file" in docs/data.md.`)
 	case len(f.Survivors) > 0:
 		name("Kept ancestor", f.Survivors)
 		say(`  Put back what is lost, or have its producers replay their latest sequences, and repeat this. Or, to keep the rows that survive, run "tamp table rebuild %s --accept-data-loss".`, table)
-		sayStretches(say, f.Stretches)
+		sayStretches(say, f)
 	default:
 		for _, in := range f.Ingests {
 			stride := wire.StrideTo(in.Sequence, in.From)
@@ -166,18 +172,23 @@ func printRebuilt(out *console, table string, f tableops.RebuiltFile) {
 		}
 		if len(f.Ingests) == 0 {
 			say("  If producers wrote its rows, have them replay their latest sequences, and repeat this.")
-			sayStretches(say, f.Stretches)
+			sayStretches(say, f)
 		}
 		say(`  If you have a copy, see "tamp table replace-file". If its rows are nowhere else, "tamp table remove-file" gives them up.`)
 	}
 }
 
 // sayStretches tells a writer that keeps no state how it divided its log.
-func sayStretches(say func(format string, args ...any), stretches []*tampv1.PastIngest) {
+func sayStretches(say func(format string, args ...any), f tableops.RebuiltFile) {
+	advice := "  For producer %q, replay each of these offsets in a commit of its own: %s."
+	if f.StretchesGuessed {
+		advice = "  No record says which commits wrote all the lost rows. If producer %q wrote any, a replay must divide its log as its remembered commits did: %s."
+	}
 	var ranges []string
+	stretches := f.Stretches
 	for i, s := range stretches {
 		if ranges = append(ranges, fmt.Sprintf("%d to %d", s.GetFrom(), s.Sequence)); i+1 == len(stretches) || stretches[i+1].Producer != s.Producer {
-			say("  For producer %q, replay each of these offsets in a commit of its own: %s.", s.Producer, strings.Join(ranges, ", "))
+			say(advice, s.Producer, strings.Join(ranges, ", "))
 			ranges = nil
 		}
 	}

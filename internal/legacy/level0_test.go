@@ -54,7 +54,7 @@ func TestAnOldCollectedNamesTheSameGarbage(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	sweep := collect.NewSweep(c.Sweep([]catalog.TableID{table}))
+	sweep := collect.NewSweep(c.Reader().Sweep([]catalog.TableID{table}))
 	if deleted, pinned := sweep.Orphans(paths[:runs]), sweep.Orphans(paths[runs:]); len(deleted) != runs || len(pinned) > 0 {
 		t.Errorf("%d of the %d collected files are forgotten, and the sweep would delete these pinned ones: %v", len(deleted), runs, pinned)
 	}

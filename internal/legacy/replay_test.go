@@ -30,9 +30,9 @@ func savedState(t *testing.T, s *State) []byte {
 func converted(t *testing.T, s *State) []byte {
 	c, err := s.Convert()
 	must(t, err)
-	must(t, c.Check())
+	must(t, c.Reader().Check())
 	var b bytes.Buffer
-	_, err = c.Freeze().WriteTo(&b)
+	_, err = c.Storage().Freeze().WriteTo(&b)
 	must(t, err)
 	if b.Bytes()[0] != catalog.SnapshotVersion {
 		t.Fatal("the converted state is not saved at level 3")

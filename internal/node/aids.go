@@ -57,7 +57,7 @@ func (h *shardHost) loadRebuildAids(boot *replica.Boot) {
 
 // noteSite follows publish and each apply, since the node may be stopped just after a move.
 func (h *shardHost) noteSite() {
-	site, noted := h.shard.Catalog().ChainSite(), h.site.latest.Load()
+	site, noted := h.shard.Catalog().Reader().ChainSite(), h.site.latest.Load()
 	if noted != nil && site == *noted || h.view.Load().settings == nil || site.Store.GetEndpoint() == "" || h.shard.LostTo() != nil {
 		return
 	}
@@ -97,7 +97,7 @@ func (h *shardHost) chainSites(known catalog.ChainSite) (sites []catalog.ChainSi
 	if known.Store != nil {
 		add(known)
 	} else if len(sites) == 0 {
-		add(catalog.New(h.id, 1, h.member.genesis.GetSettings()).ChainSite()) // That fills in the defaults.
+		add(catalog.New(h.id, 1, h.member.genesis.GetSettings()).Reader().ChainSite()) // That fills in the defaults.
 	}
 	return sites
 }

@@ -16,13 +16,13 @@ const loadPatience = time.Second
 
 // Read runs f on a catalog that includes everything acknowledged before the call. It runs in the
 // shard's turn, so it should take an image and leave. It never runs after Read has returned.
-func (n *Node) Read(ctx context.Context, shard uint32, f func(*catalog.Catalog)) error {
+func (n *Node) Read(ctx context.Context, shard uint32, f func(*catalog.Reader)) error {
 	h, err := n.hosting(shard)
 	if err != nil {
 		return err
 	}
 	return h.await(ctx, func(now time.Duration, c *call) {
-		h.shard.Read(now, func(state *catalog.Catalog, err error) {
+		h.shard.Read(now, func(state *catalog.Reader, err error) {
 			if c.claim() {
 				if err == nil {
 					f(state)
@@ -34,12 +34,12 @@ func (n *Node) Read(ctx context.Context, shard uint32, f func(*catalog.Catalog))
 }
 
 // Inspect is Read without asking the leader, so the catalog may be behind.
-func (n *Node) Inspect(ctx context.Context, shard uint32, f func(*catalog.Catalog)) error {
-	return n.Outbox(ctx, shard, func(c *catalog.Catalog, _ *outbox.Outbox) { f(c) })
+func (n *Node) Inspect(ctx context.Context, shard uint32, f func(*catalog.Reader)) error {
+	return n.Outbox(ctx, shard, func(c *catalog.Reader, _ *outbox.Outbox) { f(c) })
 }
 
 // Outbox is Inspect, and also shows what waits to be shipped to the store.
-func (n *Node) Outbox(ctx context.Context, shard uint32, f func(*catalog.Catalog, *outbox.Outbox)) error {
+func (n *Node) Outbox(ctx context.Context, shard uint32, f func(*catalog.Reader, *outbox.Outbox)) error {
 	h, err := n.hosting(shard)
 	if err != nil {
 		return err
@@ -47,7 +47,7 @@ func (n *Node) Outbox(ctx context.Context, shard uint32, f func(*catalog.Catalog
 	var lost error
 	err = h.call(ctx, func(time.Duration) {
 		if lost = h.shard.LostTo(); lost == nil {
-			f(h.shard.Catalog(), h.shard.Outbox())
+			f(h.shard.Catalog().Reader(), h.shard.Outbox())
 		}
 	})
 	if lost != nil {

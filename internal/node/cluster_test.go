@@ -227,7 +227,7 @@ func (c *testCluster) check(nodes ...*testNode) {
 		c.eventually("the node has a genesis", func() bool { return n.Genesis() != nil })
 		for _, shard := range placement.ShardsOf(placement.Initial(c.genesis), n.member.Id) {
 			c.eventually(n.member.Name+" answers a read", func() bool {
-				return n.Read(c.t.Context(), shard, func(state *catalog.Catalog) {
+				return n.Read(c.t.Context(), shard, func(state *catalog.Reader) {
 					for _, name := range c.acknowledged {
 						if rules.ShardOf(name, c.genesis.Shards) == shard && state.Table(name) == nil {
 							c.t.Errorf("%s has lost %s", n.member.Name, name)
@@ -248,7 +248,7 @@ func (c *testCluster) checkWaits(n, awaited *testNode) {
 	})
 	ctx, cancel := context.WithTimeout(c.t.Context(), time.Second)
 	defer cancel()
-	if err := n.Read(ctx, 0, func(*catalog.Catalog) {}); err == nil {
+	if err := n.Read(ctx, 0, func(*catalog.Reader) {}); err == nil {
 		c.t.Errorf("%s answered a read before it had recovered", n.member.Name)
 	}
 }

@@ -340,7 +340,7 @@ func TestAPreviewOfAnOverrideHasWhatOnlyTheSurvivorsLogHas(t *testing.T) {
 	for _, n := range c.nodes {
 		var tables []string
 		c.eventually("an override is possible", func() bool {
-			return n.PreviewOverride(t.Context(), func(state *catalog.Catalog) {
+			return n.PreviewOverride(t.Context(), func(state *catalog.Reader) {
 				for table := range state.TablesAfter(0) {
 					tables = append(tables, table.Spec().GetName())
 				}

@@ -48,7 +48,7 @@ func (n *Node) resume() error {
 	case err != nil:
 		return err
 	default:
-		n.cfg.Logger.Info("the data folder is empty; waiting for `tamp init`, `tamp node add`, or a peer in --join", "data", n.cfg.DataDir)
+		n.cfg.Logger.Info("the data folder is empty; waiting for `tamp init`, `tamp recover`, `tamp node add`, or a peer in --join", "data", n.cfg.DataDir)
 	}
 	if len(n.cfg.Join) > 0 {
 		n.wg.Go(n.join)

@@ -150,14 +150,14 @@ func TestStalledShardHoldsUpNeitherStatusNorAnAbandonedRead(t *testing.T) {
 	n := c.nodes[0]
 	c.write(n, 1)
 	stalled, resume, done := make(chan struct{}), make(chan struct{}), make(chan error)
-	go func() { done <- n.Inspect(t.Context(), 0, func(*catalog.Catalog) { close(stalled); <-resume }) }()
+	go func() { done <- n.Inspect(t.Context(), 0, func(*catalog.Reader) { close(stalled); <-resume }) }()
 	<-stalled
 	if len(n.Status().Shards) != 1 {
 		t.Error("the status has no shard")
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if err := n.Read(ctx, 0, func(*catalog.Catalog) { t.Error("a read ran after it had returned") }); !errors.Is(err, context.Canceled) {
+	if err := n.Read(ctx, 0, func(*catalog.Reader) { t.Error("a read ran after it had returned") }); !errors.Is(err, context.Canceled) {
 		t.Errorf("an abandoned read gave %v", err)
 	}
 	close(resume)

@@ -46,7 +46,7 @@ func (c *testCluster) checkNeedsOverride(n *testNode, shard uint32) {
 	})
 	ctx, cancel := context.WithTimeout(c.t.Context(), publishEvery)
 	defer cancel()
-	if err := n.Read(ctx, shard, func(*catalog.Catalog) {}); err == nil {
+	if err := n.Read(ctx, shard, func(*catalog.Reader) {}); err == nil {
 		c.t.Errorf("%s answered a read of shard %d", n.member.Name, shard)
 	}
 }

@@ -38,7 +38,7 @@ func TestACommitThatMeetsADamagedPieceAsItAppliesEndsNoProcess(t *testing.T) {
 		h := n.Node.member.Load().shard(0)
 		must(t, h.call(t.Context(), func(time.Duration) {
 			h.heldLimit = 1
-			h.shard.Catalog().Pager().SetLimit(1)
+			h.shard.Catalog().Reader().Pager().SetLimit(1)
 		}))
 		for _, path := range c.pieces(n) {
 			must(t, unlessMissing(os.Truncate(path, 10)))
@@ -142,7 +142,7 @@ func TestKnownBugAnOverrideFailsIfNothingReachesTheLongestLog(t *testing.T) {
 	c.checkWaits(shorter, c.nodes[2])
 	var wrong error
 	c.eventually("the override has its census", func() bool {
-		wrong = shorter.PreviewOverride(t.Context(), func(*catalog.Catalog) {})
+		wrong = shorter.PreviewOverride(t.Context(), func(*catalog.Reader) {})
 		return wrong == nil || strings.Contains(wrong.Error(), "read shard 0 from n1")
 	})
 	c.start(c.nodes[2])
@@ -153,7 +153,7 @@ func TestKnownBugAnOverrideFailsIfNothingReachesTheLongestLog(t *testing.T) {
 func TestAnOverrideGoesOnFromTheLongestLogThoughItsCatalogIsDamaged(t *testing.T) {
 	c := threeNodes(t)
 	longest, shorter := c.damageLongestLog(false)
-	c.eventually("an override is possible", func() bool { return shorter.PreviewOverride(t.Context(), func(*catalog.Catalog) {}) == nil })
+	c.eventually("an override is possible", func() bool { return shorter.PreviewOverride(t.Context(), func(*catalog.Reader) {}) == nil })
 	must(t, shorter.Override(t.Context()))
 	c.checkFiles(shorter, 2)
 	c.checkFiles(longest, 2)

@@ -86,7 +86,7 @@ func (m *member) termsOfDoors(ctx context.Context) []uint64 {
 
 // PreviewOverride shows visit, one at a time, the catalogs that an override would go on from. It changes nothing.
 // It fails if a shard cannot be overridden yet, since that shard could become so before Override is called.
-func (n *Node) PreviewOverride(ctx context.Context, visit func(*catalog.Catalog)) error {
+func (n *Node) PreviewOverride(ctx context.Context, visit func(*catalog.Reader)) error {
 	m, err := n.running()
 	if err != nil {
 		return err
@@ -100,7 +100,7 @@ func (n *Node) PreviewOverride(ctx context.Context, visit func(*catalog.Catalog)
 }
 
 // PreviewOverrideOf is PreviewOverride for one shard.
-func (n *Node) PreviewOverrideOf(ctx context.Context, shard uint32, visit func(*catalog.Catalog)) error {
+func (n *Node) PreviewOverrideOf(ctx context.Context, shard uint32, visit func(*catalog.Reader)) error {
 	m, err := n.running()
 	if err != nil {
 		return err
@@ -114,7 +114,7 @@ func (n *Node) PreviewOverrideOf(ctx context.Context, shard uint32, visit func(*
 }
 
 // previewOverride tries each member that has the best log.
-func (h *shardHost) previewOverride(ctx context.Context, visit func(*catalog.Catalog)) (failures error) {
+func (h *shardHost) previewOverride(ctx context.Context, visit func(*catalog.Reader)) (failures error) {
 	for tried := map[uint64]bool{}; ; {
 		donor, err := h.awaitOverrideDonor(ctx)
 		if err != nil || donor == 0 {
@@ -125,7 +125,7 @@ func (h *shardHost) previewOverride(ctx context.Context, visit func(*catalog.Cat
 		}
 		state, err := h.preview(ctx, donor)
 		if err == nil {
-			visit(state.(*shard.State).Current())
+			visit(state.(*shard.State).Current().Reader())
 			return nil
 		}
 		tried[donor], failures = true, errors.Join(failures, fmt.Errorf("read shard %d from %s: %w", h.id, h.member.name(donor), err))

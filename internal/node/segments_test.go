@@ -79,7 +79,7 @@ func (c *testCluster) checkFiles(n *testNode, imports int) {
 	files := 0
 	c.eventually(n.member.Name+" lists the table", func() bool {
 		var image *table.Image
-		err := n.Read(c.t.Context(), 0, func(state *catalog.Catalog) { image = state.Table(c.acknowledged[0]).Image() })
+		err := n.Read(c.t.Context(), 0, func(state *catalog.Reader) { image = state.Table(c.acknowledged[0]).Image() })
 		return err == nil && pager.Guard(func() error { files = len(slices.Collect(listing.Files(image))); return nil }) == nil
 	})
 	if files < imports*filesPerImport || files%filesPerImport != 0 {
@@ -283,7 +283,7 @@ func (c *testCluster) firstTableID(n *testNode) uint64 { return c.tableID(n, c.a
 
 func (c *testCluster) tableID(n *testNode, table string) (id uint64) {
 	c.eventually("the table is found", func() bool {
-		return n.Read(c.t.Context(), 0, func(state *catalog.Catalog) { id = uint64(state.Table(table).ID()) }) == nil
+		return n.Read(c.t.Context(), 0, func(state *catalog.Reader) { id = uint64(state.Table(table).ID()) }) == nil
 	})
 	return id
 }

@@ -141,7 +141,7 @@ func (h *shardHost) tick(now time.Duration) {
 	}
 	h.repeater.tickTaken()
 	h.shard.SetBudget(h.workingBudget.Load())
-	h.shard.Catalog().Pager().SetLimit(h.heldLimit)
+	h.shard.Catalog().Reader().Pager().SetLimit(h.heldLimit)
 	h.shard.SetTightDisk(h.tightFileBytes.Load())
 	h.shard.Replica().SetLogBudget(h.logBudget.Load())
 	h.shard.Outbox().SetBudget(h.outboxBudget.Load())

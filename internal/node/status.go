@@ -43,7 +43,7 @@ func (h *shardHost) publish(now time.Duration) {
 	h.followLevel(status.Level)
 	v := &view{status: status, at: now, stranded: h.shard.Replica().Status().Stranded}
 	if h.hasCaughtUp(status) {
-		v.settings = h.shard.Catalog().Settings()
+		v.settings = h.shard.Catalog().Reader().Settings()
 	}
 	h.view.Store(v)
 	h.noteSite()

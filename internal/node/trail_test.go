@@ -74,7 +74,7 @@ func (c *testCluster) checkTrail(n *testNode) {
 		}
 	}))
 	for _, name := range c.acknowledged {
-		if state.Current().Table(name) == nil {
+		if state.Current().Reader().Table(name) == nil {
 			c.t.Fatalf("without its catalog, %s would lose %s (%v)", n.member.Name, name, err)
 		}
 	}

@@ -38,7 +38,7 @@ var mayCall = map[string]string{
 	"CreateTable": "", "AlterTable": "", "DropTable": "", "CancelJob": "",
 	"DeleteRows": "", "ListDeletions": "", "CancelDeletion": "",
 	"CreateCredential": "", "RevokeCredential": "", "ListCredentials": "",
-	"Overview": "reader writer", "FindUnknown": "reader writer", "TraceFile": "reader writer",
+	"Overview": "reader writer", "Top": "reader writer", "FindUnknown": "reader writer", "TraceFile": "reader writer",
 	"Import": "", "ListUnneeded": "reader writer", "ReleaseUnneeded": "", "SubmitJob": "writer",
 	"AddNodes": "", "RemoveNodes": "", "ListAddresses": "reader writer worker",
 	"CreateBackup": "", "ListHeldBackups": "reader writer", "KeepBackup": "", "DeleteBackup": "",
@@ -173,7 +173,7 @@ func TestEveryCallWithEveryRole(t *testing.T) {
 
 // What an admin who is limited to some tables may do, by the kind of call. Every other call is denied.
 const (
-	ownTables = "BeginIngest FindObject TraceFile Pin ListFiles ListMany FollowTables ListOffsets PruneFiles GetTable GetSchema BeginEdition ClaimKey DeclareSchema CreateTable AlterTable DropTable DeleteRows ListDeletions CancelDeletion CancelJob SubmitJob ListJobs ListUnneeded Status Overview ListTables Poll CheckOutputs " +
+	ownTables = "BeginIngest FindObject TraceFile Pin ListFiles ListMany FollowTables ListOffsets PruneFiles GetTable GetSchema BeginEdition ClaimKey DeclareSchema CreateTable AlterTable DropTable DeleteRows ListDeletions CancelDeletion CancelJob SubmitJob ListJobs ListUnneeded Status Overview Top ListTables Poll CheckOutputs " +
 		"begin_ingest pin poll"
 	ownLeases = "Session Batch Renew Commit Release renew commit release decline"
 	noTables  = "ListAddresses"
@@ -263,6 +263,22 @@ func TestAWriterMayOnlyAddColumns(t *testing.T) {
 		_, err := s.client(step.who, s.addresses...).AlterTable(t.Context(), step.request)
 		if step.allowed != (err == nil) || err != nil && !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_DENIED) {
 			t.Errorf("%v as %s gives %v", step.request, step.who, err)
+		}
+	}
+}
+
+// A rebuild asks this to find the uploads of replays. One of the nodes has no replica of a table's shard, and relays the call.
+func TestALimitedCredentialFindsUnknownObjectsOnlyOfItsOwnTables(t *testing.T) {
+	s := startSecured(t, 4, client.InitOptions{Shards: 2})
+	s.createLimited("team", tampv1.Role_ROLE_ADMIN, "ours/")
+	for name, want := range map[string]codes.Code{"ours/t": codes.OK, "theirs/t": codes.PermissionDenied} {
+		table, err := s.root.CreateTable(t.Context(), &tampv1.TableSpec{Name: name, Format: "f"})
+		check(t, err)
+		for node := range s.nodes {
+			_, err := tampv1.NewTampClient(s.dial(node, withTLS(s.tls))).FindUnknown(s.as("team"), &tampv1.FindUnknownRequest{TableId: table.Id, Paths: []string{"x"}})
+			if status.Code(err) != want {
+				t.Errorf("of table %s, node %d says %v", name, node, err)
+			}
 		}
 	}
 }

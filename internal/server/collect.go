@@ -81,15 +81,15 @@ type hosted struct {
 
 func (h hosted) Leads() bool { return h.node.Leads(h.id) }
 
-func (h hosted) Inspect(ctx context.Context, f func(*catalog.Catalog)) error {
+func (h hosted) Inspect(ctx context.Context, f func(*catalog.Reader)) error {
 	return h.node.Inspect(ctx, h.id, f)
 }
 
-func (h hosted) Read(ctx context.Context, f func(*catalog.Catalog)) error {
+func (h hosted) Read(ctx context.Context, f func(*catalog.Reader)) error {
 	return h.node.Read(ctx, h.id, f)
 }
 
-func (h hosted) Outbox(ctx context.Context, f func(*catalog.Catalog, *outbox.Outbox)) error {
+func (h hosted) Outbox(ctx context.Context, f func(*catalog.Reader, *outbox.Outbox)) error {
 	return h.node.Outbox(ctx, h.id, f)
 }
 

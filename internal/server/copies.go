@@ -28,7 +28,7 @@ const (
 )
 
 // mayBeCopy reports whether a shard has had a cold start, and has yet to find out whether that was from copies.
-func mayBeCopy(c *catalog.Catalog) bool {
+func mayBeCopy(c *catalog.Reader) bool {
 	chain := c.Chain()
 	// In the other stages it claims nothing in any case. A migration ends with a stamp that would stop the original.
 	claims := slices.Contains([]tampv1.ChainPhase{chainstate.Open, chainstate.Sealed, chainstate.Arriving, chainstate.Migrating}, chain.GetStage())
@@ -47,7 +47,7 @@ type copyWatch struct {
 func (w *copyWatch) mayClaim(ctx context.Context) error {
 	var tenure uint64
 	var inDoubt bool
-	if err := w.Inspect(ctx, func(c *catalog.Catalog) { tenure, inDoubt = c.Chain().GetTenure(), mayBeCopy(c) }); err != nil || !inDoubt {
+	if err := w.Inspect(ctx, func(c *catalog.Reader) { tenure, inDoubt = c.Chain().GetTenure(), mayBeCopy(c) }); err != nil || !inDoubt {
 		return err
 	}
 	if w.tenure != tenure || w.since.IsZero() {
@@ -117,5 +117,5 @@ func (w *copyWatch) hasDecided(ctx context.Context) bool {
 	}
 	// A leader logs its cold start only with its first command, and a read shows that here.
 	chain, err := chores.AskChain(ctx, w, w.id)
-	return err == nil && chain.GetStage() != chainstate.Migrating && w.Read(ctx, func(*catalog.Catalog) {}) == nil && w.mayClaim(ctx) == nil
+	return err == nil && chain.GetStage() != chainstate.Migrating && w.Read(ctx, func(*catalog.Reader) {}) == nil && w.mayClaim(ctx) == nil
 }

@@ -26,7 +26,7 @@ func shipLastLinks(ctx context.Context, n *node.Node, service *api.Service, log 
 	for id := range n.Genesis().GetShards() {
 		shards.Go(func() {
 			var due, stuck bool
-			err := n.Outbox(ctx, id, func(c *catalog.Catalog, o *outbox.Outbox) { due, stuck = o.Unsettled() && c.Chain().MayShip(), o.Stuck })
+			err := n.Outbox(ctx, id, func(c *catalog.Reader, o *outbox.Outbox) { due, stuck = o.Unsettled() && c.Chain().MayShip(), o.Stuck })
 			if err == nil && due && (stuck || chores.Settle(ctx, service, id) != nil) {
 				unsaved.Add(1)
 			}

@@ -50,7 +50,7 @@ func moveOnce(ctx context.Context, n *node.Node, service *api.Service, mover *pl
 	// The member that proposed the latest placement may have died before it told anyone.
 	var decided *tampv1.Placement
 	var paused bool
-	err := n.Inspect(ctx, catalog.ClusterShard, func(c *catalog.Catalog) {
+	err := n.Inspect(ctx, catalog.ClusterShard, func(c *catalog.Reader) {
 		decided, paused = c.Placement(), c.Settings().GetBalancerPaused()
 		// A member of an earlier release would take an absent one for active.
 		if c.Level() >= wire.Level5 {

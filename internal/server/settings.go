@@ -25,7 +25,7 @@ func copySettings(ctx context.Context, shard hosted, log *slog.Logger) {
 	step := func(ctx context.Context) (time.Duration, error) {
 		var record *wire.ClusterRecord
 		var unborn bool
-		if err := shard.Inspect(ctx, func(c *catalog.Catalog) { record, unborn = c.Cluster(), catalog.IsUnborn(c.Recovery()) }); err != nil || unborn {
+		if err := shard.Inspect(ctx, func(c *catalog.Reader) { record, unborn = c.Cluster(), catalog.IsUnborn(c.Recovery()) }); err != nil || unborn {
 			return copySettingsEvery, err
 		}
 		if now := record.GetSettings().GetStoreFence(); now != fence {

@@ -151,7 +151,7 @@ func probeWriting(ctx context.Context, n *node.Node, store *s3store.Store, shard
 		return nil
 	}
 	folder, link := chain.Folder{Env: chores.Machine{}, Store: store, Shard: shards[i].GetShard()}, chain.Name(shards[i].GetChain().GetSettledLink())
-	err := n.Inspect(ctx, folder.Shard, func(c *catalog.Catalog) {
+	err := n.Inspect(ctx, folder.Shard, func(c *catalog.Reader) {
 		folder.Root, folder.ID = c.Settings().GetRoot(), backup.ChainOf(n.Genesis(), c)
 	})
 	if err != nil {

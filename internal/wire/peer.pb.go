@@ -177,8 +177,11 @@ type WorkerKind struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Format string                 `protobuf:"bytes,1,opt,name=format,proto3" json:"format,omitempty"`
 	// The prefix of the tables that it takes.
-	Tables        string `protobuf:"bytes,2,opt,name=tables,proto3" json:"tables,omitempty"`
-	Build         string `protobuf:"bytes,3,opt,name=build,proto3" json:"build,omitempty"`
+	Tables string `protobuf:"bytes,2,opt,name=tables,proto3" json:"tables,omitempty"`
+	Build  string `protobuf:"bytes,3,opt,name=build,proto3" json:"build,omitempty"`
+	// The slots of all the door's workers of this kind, and how many of them wait for a job.
+	Slots         uint32 `protobuf:"varint,4,opt,name=slots,proto3" json:"slots,omitempty"`
+	IdleSlots     uint32 `protobuf:"varint,5,opt,name=idle_slots,json=idleSlots,proto3" json:"idle_slots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -232,6 +235,20 @@ func (x *WorkerKind) GetBuild() string {
 		return x.Build
 	}
 	return ""
+}
+
+func (x *WorkerKind) GetSlots() uint32 {
+	if x != nil {
+		return x.Slots
+	}
+	return 0
+}
+
+func (x *WorkerKind) GetIdleSlots() uint32 {
+	if x != nil {
+		return x.IdleSlots
+	}
+	return 0
 }
 
 // How long the job in a busy slot of a format usually takes. A shard may have run too few to know.
@@ -890,12 +907,15 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\bshortage\x18Z \x01(\v2\x13.tamp.wire.ShortageR\bshortage\x122\n" +
 	"\n" +
 	"usual_jobs\x18F \x03(\v2\x13.tamp.wire.UsualJobR\tusualJobs\x128\n" +
-	"\fworker_kinds\x18G \x03(\v2\x15.tamp.wire.WorkerKindR\vworkerKinds\"R\n" +
+	"\fworker_kinds\x18G \x03(\v2\x15.tamp.wire.WorkerKindR\vworkerKinds\"\x87\x01\n" +
 	"\n" +
 	"WorkerKind\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12\x16\n" +
 	"\x06tables\x18\x02 \x01(\tR\x06tables\x12\x14\n" +
-	"\x05build\x18\x03 \x01(\tR\x05build\"D\n" +
+	"\x05build\x18\x03 \x01(\tR\x05build\x12\x14\n" +
+	"\x05slots\x18\x04 \x01(\rR\x05slots\x12\x1d\n" +
+	"\n" +
+	"idle_slots\x18\x05 \x01(\rR\tidleSlots\"D\n" +
 	"\bUsualJob\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12 \n" +
 	"\vnanoseconds\x18\x02 \x01(\x03R\vnanoseconds\"N\n" +

@@ -4,9 +4,49 @@ import (
 	"fmt"
 	"strings"
 	"time"
+	"unicode/utf8"
 
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/quarrystone/tamp/internal/core/predicate"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
+
+// DescribeDeletion returns the description that the catalog records for a deletion, whose keys must be sorted and joined.
+// A text that leaves anything out ends with a hash of it all, since a salvage and a rebuild know a repeat by its description.
+func DescribeDeletion(where *tampv1.Predicate, keys []*tampv1.KeyRange) string {
+	const shownKeyBytes = 64
+	var parts, ranges []string
+	if where != nil {
+		parts = append(parts, predicate.Format(where))
+	}
+	for _, r := range keys[:min(len(keys), rules.MaxDescriptionBytes)] {
+		switch {
+		case r.MaxKey == nil:
+			ranges = append(ranges, fmt.Sprintf("from %.64q", r.MinKey))
+		case string(r.MinKey) == string(r.MaxKey):
+			ranges = append(ranges, fmt.Sprintf("%.200q", r.MinKey))
+		default:
+			ranges = append(ranges, fmt.Sprintf("%.64q to %.64q", r.MinKey, r.MaxKey))
+		}
+	}
+	if len(ranges) > 0 {
+		parts = append(parts, "keys "+strings.Join(ranges, ", "))
+	}
+	text := strings.Join(parts, "; ")
+	whole, isCut := xxhash.New(), len(text) > rules.MaxDescriptionBytes || !utf8.ValidString(text)
+	_, _ = whole.WriteString(text)
+	for _, r := range keys {
+		fmt.Fprintf(whole, " %x %x %t", r.MinKey, r.MaxKey, r.MaxKey == nil)
+		isCut = isCut || max(len(r.MinKey), len(r.MaxKey)) > shownKeyBytes && string(r.MinKey) != string(r.MaxKey)
+	}
+	if isCut {
+		end := fmt.Sprintf("... #%016x", whole.Sum64())
+		text = text[:min(len(text), rules.MaxDescriptionBytes-len(end))] + end
+	}
+	return strings.ToValidUTF8(text, "")
+}
 
 // Deleted says which rows a deletion takes.
 func Deleted(d *tampv1.Deletion) string {

@@ -2,6 +2,7 @@
 
 One file for each. Models found them all. [The README](../../docs/known-issues.md) lists those that are open.
 
+- [The last fresh seeds: a backup given up, a stray object, a late merge and a false alarm](the-last-fresh-seeds.md)
 - [A restore from a lagging copy lost merged rows](a-lagging-copy-loses-merged-rows.md)
 - [Five kinds of write still shared a name](writes-that-still-shared-a-name.md)
 - [An abandoned upload destroyed a committed file](an-abandoned-upload-destroyed-a-file.md)
@@ -702,3 +703,13 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 - [Deleted files were counted as uploads that need a salvage](deleted-files-were-counted-as-uploads.md)
 - [A rebuild could be told of only one deletion](a-rebuild-took-only-one-deletion.md)
 - [An unsorted table refused an inexact rebuild](an-unsorted-table-refused-an-inexact-rebuild.md)
+- [A writer that ran out of time was told that it was denied](a-limited-writer-was-falsely-denied.md)
+- [A Go writer read every file of a new Parquet table for its columns](a-writer-read-a-whole-table-for-its-columns.md)
+- [A rebuild could not name an old commit's offsets](a-rebuild-forgot-old-offsets.md)
+- [A rebuild that accepted a loss was refused for files that share a key](an-inexact-rebuild-was-refused-for-shared-keys.md)
+- [A rebuild that accepted a loss repeated no deletion](an-inexact-rebuild-repeated-no-deletion.md)
+- [A retention silently shortened a table's windows](a-retention-shortened-windows.md)
+- [A rebuild believed a misnamed deletion](a-rebuild-believed-a-misnamed-deletion.md)
+- [A writer could rebuild with a loss, and nothing logged it](a-writer-could-rebuild-with-a-loss.md)
+- [A limited credential could not rebuild its own table](a-limited-admin-could-not-rebuild.md)
+- [A rebuild gave wrong advice, or none](a-rebuild-gave-wrong-advice.md)

@@ -8,4 +8,4 @@
 
 **Test.** `TestARebuildIsToldOfSeveralDeletions`.
 
-**Still open.** `--accept-data-loss` needs `--undo-deletions` even if the deletions are named. Only a matching digest shows that a deletion was named rightly, and which inputs it covered. Without that, a typing mistake would remove sound rows, and a right deletion could remove later writes. The refusal now says what to do (`TestKnownBugAnInexactRebuildRepeatsNoNamedDeletion`).
+A rebuild that accepts a loss [repeats them too](an-inexact-rebuild-repeated-no-deletion.md).

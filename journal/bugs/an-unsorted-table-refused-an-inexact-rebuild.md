@@ -4,6 +4,6 @@
 
 **Cause.** A file that shares a key with another may have been cut from the same rows, so an inexact result could repeat some. In an unsorted table, all files have the empty key.
 
-**Fix.** The refusal holds only if a merge behind the file had several outputs, or is from before level 5 and so does not say. Those cases are still refused, since only the digest can tell where the lost rows begin.
+**Fix.** The refusal holds only if a merge behind the file had several outputs, or is from before level 5 and so does not say. [A later fix](an-inexact-rebuild-was-refused-for-shared-keys.md) lifted it for those too.
 
-**Tests.** `TestConsentKeepsTheSurvivingRowsOfAnUnsortedTableThatHasAnotherFile`, and `TestConsentRepeatsNoRowOfASiblingWithTheSameKey` for the refusal.
+**Test.** `TestConsentKeepsTheSurvivingRowsOfAnUnsortedTableThatHasAnotherFile`.

@@ -117,7 +117,7 @@ def test_a_range_that_may_start_inside_a_window_is_refused_until_the_length_is_g
     client.set_window_length(table, dt.timedelta(days=1))
     with pytest.raises(tamp.RefusedError, match=f"inside the window from {midnight}"):
         client.snapshot(table, min_window=noon)
-    command("table", "retain", table, "off", "--window-length=0")
+    command("table", "retain", table, "off", "--window-length=0", "--yes")
     with warnings.catch_warnings(action="error"):
         client.snapshot(table, min_window=noon + 1).close()
 

@@ -33,7 +33,7 @@ func (v *Vault) FindKeptFor(ctx context.Context, id ID, clone uint64) (Info, err
 		switch {
 		case err != nil:
 			return in, err
-		case c == nil || !slices.ContainsFunc(Held(in.Chain, c.Backups()).GetBackups(), func(b *tampv1.Backup) bool {
+		case c == nil || !slices.ContainsFunc(Held(in.Chain, c.Reader().Backups()).GetBackups(), func(b *tampv1.Backup) bool {
 			return b.GetId() == id.String() && slices.Contains(b.GetUses().GetClones(), clone)
 		}):
 			return in, ErrNotKept

@@ -15,7 +15,7 @@ func (v *Vault) PresentTables(ctx context.Context, in Info) (tables []*tampv1.Ta
 		} else if head == nil {
 			continue
 		}
-		for t := range head.TablesAfter(0) {
+		for t := range head.Reader().TablesAfter(0) {
 			if table := t.Info(); !t.Dropped() || table.HandedOver() {
 				tables = append(tables, table)
 			}

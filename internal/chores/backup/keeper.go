@@ -86,8 +86,8 @@ func (k *keeper) chore(name string, tasks ...func(context.Context, view) error) 
 	}}
 }
 
-func (k *keeper) into(v *view) func(*catalog.Catalog) {
-	return func(c *catalog.Catalog) {
+func (k *keeper) into(v *view) func(*catalog.Reader) {
+	return func(c *catalog.Reader) {
 		*v = view{c.Backups(), c.Settings(), ChainOf(k.genesis, c), c.ChainStore(), c.Chain().MayDelete(), c.HasFiles()}
 	}
 }

@@ -159,7 +159,7 @@ func (v *Vault) known(ctx context.Context) (infos []Info, clusters int, err erro
 			return nil, 0, err
 		}
 		if outdated = cmp.Or(outdated, err); c != nil {
-			some, _ := infosOf(Held(id, c.Backups())) // Held writes what it reads.
+			some, _ := infosOf(Held(id, c.Reader().Backups())) // Held writes what it reads.
 			infos = append(infos, some...)
 		}
 	}

@@ -157,7 +157,7 @@ func TestABackupThatTheStoreLosesBeforeItIsCompleteTakesNoOthersPlace(t *testing
 		var lost atomic.Bool
 		w.Store.Before(func(onebox.Request) error {
 			settled := false
-			w.Look(w.Shard, func(c *catalog.Catalog) { settled = len(c.Backups().Holds) == 2 && c.Backups().Holds[1].Settled })
+			w.Look(w.Shard, func(c *catalog.Reader) { settled = len(c.Backups().Holds) == 2 && c.Backups().Holds[1].Settled })
 			if settled && !lost.Swap(true) {
 				w.takeAway(backup.IDOf(hold))
 			}

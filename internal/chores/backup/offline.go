@@ -54,7 +54,7 @@ func (v *Vault) checkHeld(ctx context.Context, in Info) error {
 		if err != nil {
 			return err
 		}
-		if c == nil || !slices.ContainsFunc(c.Backups().GetHolds(), func(h *wire.BackupHold) bool { return IDOf(h) == in.ID }) {
+		if c == nil || !slices.ContainsFunc(c.Reader().Backups().GetHolds(), func(h *wire.BackupHold) bool { return IDOf(h) == in.ID }) {
 			return ErrNotHeld
 		}
 	}
@@ -76,7 +76,7 @@ func (v *Vault) DeleteAlone(ctx context.Context, in Info, req *tampv1.DeleteBack
 	}
 	// A damaged backup cannot say how to encrypt the record of its deletion, and may still be deleted.
 	if saved, err := v.Load(ctx, in, catalog.BackupShard); err == nil {
-		if err := v.EncryptAs(saved.Settings()); err != nil {
+		if err := v.EncryptAs(saved.Reader().Settings()); err != nil {
 			return err
 		}
 	}
@@ -95,13 +95,13 @@ func (v *Vault) amend(ctx context.Context, id uint64, step *wire.BackupStep) err
 		err = checkHead(ctx, f, head)
 	}
 	if err == nil {
-		err = v.EncryptAs(c.Settings())
+		err = v.EncryptAs(c.Reader().Settings())
 	}
 	if err != nil {
 		return err
 	}
 	f = v.folder(id, catalog.BackupShard)
-	claim := chain.Claim(max(head.Last.Turn(), chain.Name(c.Chain().LastNamed()).Turn())+1, v.env.Uint64())
+	claim := chain.Claim(max(head.Last.Turn(), chain.Name(c.Reader().Chain().LastNamed()).Turn())+1, v.env.Uint64())
 	// A step that is refused disturbs nobody.
 	entry, err := entryOf(c, head.Link.Name, claim.Next(), step)
 	if err == nil {
@@ -120,7 +120,7 @@ func (v *Vault) amend(ctx context.Context, id uint64, step *wire.BackupStep) err
 	if err != nil {
 		return err
 	}
-	header := &wire.LinkHeader{TimeMs: now.UnixMilli(), AgeMs: c.AgeMs(), Shards: head.Link.Header.GetShards(), Writer: writer}
+	header := &wire.LinkHeader{TimeMs: now.UnixMilli(), AgeMs: c.Reader().AgeMs(), Shards: head.Link.Header.GetShards(), Writer: writer}
 	link, err := f.PutLink(ctx, claim.Next(), head.Link, header, [][]byte{entry})
 	if err == nil {
 		_, err = f.Look(ctx, head.Path.Then(link), link.Name)
@@ -148,12 +148,12 @@ func checkHead(ctx context.Context, f chain.Folder, head *chain.Head) error {
 // entryOf applies, to the state of the head, the entry of a link that has only a step.
 func entryOf(c *catalog.Catalog, head, name chain.Name, step *wire.BackupStep) ([]byte, error) {
 	ofChain := func(s *wire.ChainStep) *wire.Command {
-		s.Tenure = c.Chain().GetTenure()
+		s.Tenure = c.Reader().Chain().GetTenure()
 		return &wire.Command{Op: &wire.Command_Chain{Chain: s}}
 	}
-	entry := &wire.Entry{TimeMs: c.TimeMs(), AgeMs: c.AgeMs(), Commands: []*wire.Command{
+	entry := &wire.Entry{TimeMs: c.Reader().TimeMs(), AgeMs: c.Reader().AgeMs(), Commands: []*wire.Command{
 		// Whoever has this entry has the head too.
-		ofChain(&wire.ChainStep{Step: &wire.ChainStep_Settled{Settled: &wire.Settled{Name: string(head), Count: c.Chain().GetNamed()}}}),
+		ofChain(&wire.ChainStep{Step: &wire.ChainStep_Settled{Settled: &wire.Settled{Name: string(head), Count: c.Reader().Chain().GetNamed()}}}),
 		commandOf(step),
 		ofChain(&wire.ChainStep{Step: &wire.ChainStep_Cut{Cut: &wire.Cut{Name: string(name), Parent: string(head), Head: string(head)}}}),
 	}}
@@ -163,7 +163,7 @@ func entryOf(c *catalog.Catalog, head, name chain.Name, step *wire.BackupStep) (
 			return nil, errors.New(refusal.GetReason())
 		}
 	}
-	if c.Chain().LastNamed() != string(name) {
+	if c.Reader().Chain().LastNamed() != string(name) {
 		return nil, errors.New("the state of the head takes no link")
 	}
 	return data, nil

@@ -22,7 +22,7 @@ func headerOf(shard uint32) *wire.BackupHeader {
 func somePart(t testing.TB) []byte {
 	var content, b bytes.Buffer
 	_, headerErr := protodelim.MarshalTo(&content, headerOf(0))
-	_, stateErr := catalog.New(0, 1, nil).Freeze().WriteTo(&content)
+	_, stateErr := catalog.New(0, 1, nil).Storage().Freeze().WriteTo(&content)
 	if err := errors.Join(headerErr, stateErr, logstore.WriteFramed(&b, partMagic, &content)); err != nil {
 		t.Fatal(err)
 	}

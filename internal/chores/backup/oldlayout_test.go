@@ -26,7 +26,7 @@ func (w world) putOld(cluster, number uint64) backup.ID {
 	id := backup.ID{Cluster: cluster, Number: number}
 	var content, part bytes.Buffer
 	_, headerErr := protodelim.MarshalTo(&content, &wire.BackupHeader{Cluster: cluster, Number: number, Shards: 1})
-	_, stateErr := catalog.New(0, 1, nil).Freeze().WriteTo(&content)
+	_, stateErr := catalog.New(0, 1, nil).Storage().Freeze().WriteTo(&content)
 	w.must(errors.Join(headerErr, stateErr, logstore.WriteFramed(&part, "TAMPBACK", &content)))
 	w.putBack(onebox.Disk{oldFolder(id) + "shard-0-of-1": part.Bytes(), oldFolder(id) + "complete": {}})
 	return id

@@ -30,7 +30,7 @@ func (v *Vault) LoadTable(ctx context.Context, in Info, name string) (Past, erro
 	if err != nil {
 		return Past{}, err
 	}
-	return pastIn(c, "backup "+in.ID.String(), name)
+	return pastIn(c.Reader(), "backup "+in.ID.String(), name)
 }
 
 // LoadTableAt is LoadTable for any time that a chain still has. Nothing holds its files: see Reprieve.
@@ -40,10 +40,10 @@ func (v *Vault) LoadTableAt(ctx context.Context, id uint64, shards uint32, name 
 	if err != nil {
 		return Past{}, err
 	}
-	return pastIn(c, "the state of "+ShowTime(at), name)
+	return pastIn(c.Reader(), "the state of "+ShowTime(at), name)
 }
 
-func pastIn(c *catalog.Catalog, what, name string) (Past, error) {
+func pastIn(c *catalog.Reader, what, name string) (Past, error) {
 	t := c.Table(name)
 	if t == nil {
 		return Past{}, fmt.Errorf("%s %w %q", what, ErrNoTable, name)
@@ -57,7 +57,7 @@ func (v *Vault) PresentDeletions(ctx context.Context, in Info, shard uint32) (ma
 		if head, _, err := v.folder(in.Chain, shard).LoadHead(ctx); err != nil {
 			return nil, err
 		} else if head != nil {
-			return head.AllDeletions(), nil
+			return head.Reader().AllDeletions(), nil
 		}
 	}
 	return map[catalog.TableID]*tampv1.DeletionList{}, nil

@@ -55,7 +55,7 @@ func TestEveryTimeWithinTheDeleteDelayGivesItsRows(t *testing.T) {
 				w.Stop()
 				checked, now := 0, time.Now()
 				var present *table.Image
-				w.Look(w.Shard, func(c *catalog.Catalog) { present = c.Table(w.Name).Image() })
+				w.Look(w.Shard, func(c *catalog.Reader) { present = c.Table(w.Name).Image() })
 				for i, at := range times {
 					if now.Sub(at) >= delay {
 						continue
@@ -76,7 +76,7 @@ func TestEveryTimeWithinTheDeleteDelayGivesItsRows(t *testing.T) {
 }
 
 func delayOf(w world, delay time.Duration) (settings *tampv1.Settings) {
-	w.Look(w.Shard, func(c *catalog.Catalog) { settings = proto.CloneOf(c.Settings()) })
+	w.Look(w.Shard, func(c *catalog.Reader) { settings = proto.CloneOf(c.Settings()) })
 	settings.DeleteDelayMs = uint64(delay.Milliseconds())
 	return settings
 }

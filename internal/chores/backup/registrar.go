@@ -102,7 +102,7 @@ func (r *registrar) settle(ctx context.Context, v view) error {
 	}
 	if !proto.Equal(catalog.FollowStep(v.Backups), r.settled) {
 		var tenure uint64
-		err := r.shard.Read(ctx, func(c *catalog.Catalog) {
+		err := r.shard.Read(ctx, func(c *catalog.Reader) {
 			r.into(&v)(c)
 			tenure = c.Chain().GetTenure()
 		})

@@ -20,12 +20,12 @@ type racer struct {
 	settles int
 }
 
-func (r *racer) Inspect(_ context.Context, see func(*catalog.Catalog)) error {
-	see(r.state)
+func (r *racer) Inspect(_ context.Context, see func(*catalog.Reader)) error {
+	see(r.state.Reader())
 	return nil
 }
 
-func (r *racer) Read(ctx context.Context, see func(*catalog.Catalog)) error {
+func (r *racer) Read(ctx context.Context, see func(*catalog.Reader)) error {
 	if !r.raced {
 		r.raced = true
 		r.state.Apply(&wire.Entry{Commands: []*wire.Command{commandOf(Begin(1, 3, time.Now()))}})

@@ -14,7 +14,7 @@ import (
 )
 
 // ChainOf returns the id of a cluster's chain, by the state of any of its shards.
-func ChainOf(genesis *tampv1.Genesis, c *catalog.Catalog) uint64 {
+func ChainOf(genesis *tampv1.Genesis, c *catalog.Reader) uint64 {
 	return cmp.Or(c.Chain().GetId(), genesis.GetClusterId())
 }
 

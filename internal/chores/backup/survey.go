@@ -35,8 +35,8 @@ func (v *Vault) Survey(ctx context.Context, in Info) (*Survey, error) {
 		if err != nil {
 			return nil, err
 		}
-		s.add(c, &known)
-		for path, bytes := range c.LiveSizes {
+		s.add(c.Reader(), &known)
+		for path, bytes := range c.Reader().LiveSizes {
 			live.Add(path, bytes)
 		}
 	}
@@ -58,7 +58,7 @@ func (v *Vault) Survey(ctx context.Context, in Info) (*Survey, error) {
 	return s, err
 }
 
-func (s *Survey) add(c *catalog.Catalog, known *fileset.Set) {
+func (s *Survey) add(c *catalog.Reader, known *fileset.Set) {
 	for t := range c.TablesAfter(0) {
 		for path := range t.Image().Known {
 			if in, packed := packname.Locate(path); packed {
@@ -96,9 +96,9 @@ func (v *Vault) eachMissing(ctx context.Context, in Info, shard uint32, some fun
 	if err != nil {
 		return err
 	}
-	files, err := collector.RollCall(ctx, v.env, v.store, some(c.LiveSizes))
+	files, err := collector.RollCall(ctx, v.env, v.store, some(c.Reader().LiveSizes))
 	if err == nil {
-		files.Unticked(c.LiveSizes)(yield)
+		files.Unticked(c.Reader().LiveSizes)(yield)
 	}
 	return err
 }

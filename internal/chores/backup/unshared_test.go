@@ -24,7 +24,7 @@ func TestOnePieceThatRotsSpoilsAtMostOneBackup(t *testing.T) {
 		time.Sleep(aWhile)
 		w.wantBackups(ids...)
 		var tags []*wire.TagLink
-		w.Look(w.Shard, func(c *catalog.Catalog) { tags = chain.TagsOf(c) })
+		w.Look(w.Shard, func(c *catalog.Reader) { tags = chain.TagsOf(c) })
 		w.Stop() // No leader is left to write a piece again.
 
 		pieces := 0

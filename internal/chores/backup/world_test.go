@@ -193,7 +193,7 @@ func (w world) folder() chain.Folder {
 
 // linkOf returns the path of the link that has the table's shard of a backup.
 func (w world) linkOf(id backup.ID) (path string) {
-	w.Look(w.Shard, func(c *catalog.Catalog) {
+	w.Look(w.Shard, func(c *catalog.Reader) {
 		for _, h := range c.Backups().GetHolds() {
 			if backup.IDOf(h) == id {
 				path = w.folder().Prefix() + h.GetAt().GetLink()

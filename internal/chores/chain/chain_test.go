@@ -83,7 +83,7 @@ func (w *writer) jump(entries int) Name {
 }
 
 func (w *writer) checkpoint() {
-	w.path = w.path.From(must(w.PutCheckpoint(w.Context(), w.last, w.state.Freeze(), &Upload{})))
+	w.path = w.path.From(must(w.PutCheckpoint(w.Context(), w.last, w.state.Storage().Freeze(), &Upload{})))
 }
 
 func (w *writer) get(object string) []byte       { return w.objects.Object(w.Prefix() + object) }
@@ -102,7 +102,7 @@ func (w *writer) flip(object string, at int) {
 	w.set(object, data)
 }
 
-func tablesIn(c *catalog.Catalog) (n int) {
+func tablesIn(c *catalog.Reader) (n int) {
 	for range c.TablesAfter(0) {
 		n++
 	}
@@ -115,8 +115,8 @@ func (w *writer) wantHead(name Name, tables, faults int) {
 	if err != nil || head.Link.Name != name || len(head.Faults) != faults || (c == nil) != (name == "") {
 		w.Fatalf("the head is %+v, %v; want %s with %d faults", head, err, name, faults)
 	}
-	if c != nil && tablesIn(c) != tables {
-		w.Fatalf("the head has %d tables, not %d", tablesIn(c), tables)
+	if c != nil && tablesIn(c.Reader()) != tables {
+		w.Fatalf("the head has %d tables, not %d", tablesIn(c.Reader()), tables)
 	}
 }
 
@@ -142,8 +142,8 @@ func TestTheHeadIsTheStateOfTheHighestWholeLink(t *testing.T) {
 	w.wantHead(top, 6, 0)
 	var want, got bytes.Buffer
 	c, _, err := w.Load(t.Context(), top)
-	must(w.state.Freeze().WriteTo(&want))
-	if must(must(c, err).Freeze().WriteTo(&got)); !bytes.Equal(got.Bytes(), want.Bytes()) {
+	must(w.state.Storage().Freeze().WriteTo(&want))
+	if must(must(c, err).Storage().Freeze().WriteTo(&got)); !bytes.Equal(got.Bytes(), want.Bytes()) {
 		t.Error("the replayed state is not the writer's")
 	}
 	if head := must(w.Head(t.Context())); !slices.Equal(head.Path.Links(), w.path.Links()) || !bytes.Equal(head.Link.Hash, w.last.Hash) {
@@ -359,7 +359,7 @@ func TestATrimAtAnyPointOfASearchHidesNoSettledLink(t *testing.T) {
 				w.checkpoint()
 				w.trim(Keep{SinceMs: w.timeMs, Tags: []*wire.TagLink{{Link: string(tag)}}})
 			}}
-			if c, head, err := reader.LoadHead(t.Context()); err != nil || head.Link.Name < settled || tablesIn(c) < 4 {
+			if c, head, err := reader.LoadHead(t.Context()); err != nil || head.Link.Name < settled || tablesIn(c.Reader()) < 4 {
 				t.Errorf("the head is %+v, %v", head, err)
 			}
 		})
@@ -387,21 +387,21 @@ func TestTrimmingLeavesTagsAndTheWindowAndNothingElse(t *testing.T) {
 					w.checkpoint()
 				}
 				if random.IntN(8) == 0 {
-					keep.Tags, tablesOfTags = append(keep.Tags, &wire.TagLink{Link: string(w.mine)}), append(tablesOfTags, tablesIn(w.state))
+					keep.Tags, tablesOfTags = append(keep.Tags, &wire.TagLink{Link: string(w.mine)}), append(tablesOfTags, tablesIn(w.state.Reader()))
 				}
 				keep.SinceMs = w.timeMs - 9000
 				w.trim(keep)
 			}
 			for i, tag := range keep.Tags {
-				if got := tablesIn(must(w.LoadTag(t.Context(), tag))); got != tablesOfTags[i] {
+				if got := tablesIn(must(w.LoadTag(t.Context(), tag)).Reader()); got != tablesOfTags[i] {
 					t.Errorf("tag %d has %d tables, not %d", i, got, tablesOfTags[i])
 				}
 			}
 			for _, at := range times {
-				if c, err := w.LoadAt(t.Context(), at+500, ""); at >= keep.SinceMs && !errors.Is(err, ErrOutOfReach) && tablesIn(must(c, err)) != int(at/1000) {
-					t.Errorf("at %d there were %d tables", at, tablesIn(c))
+				if c, err := w.LoadAt(t.Context(), at+500, ""); at >= keep.SinceMs && !errors.Is(err, ErrOutOfReach) && tablesIn(must(c, err).Reader()) != int(at/1000) {
+					t.Errorf("at %d there were %d tables", at, tablesIn(c.Reader()))
 				}
-				if at >= keep.SinceMs && tablesIn(must(w.LoadAt(t.Context(), at, ""))) != int(at/1000) {
+				if at >= keep.SinceMs && tablesIn(must(w.LoadAt(t.Context(), at, "")).Reader()) != int(at/1000) {
 					t.Errorf("the state at %d is wrong", at)
 				}
 			}
@@ -437,8 +437,8 @@ func TestWhatIsLeftOfAMissingTagIsNotTrimmed(t *testing.T) {
 	}
 	w.trim(Keep{SinceMs: w.timeMs, Tags: tags})
 	w.set(string(lost), data)
-	if c := must(w.LoadTag(t.Context(), tags[0])); tablesIn(c) != 3 || must(w.TagSizes(t.Context(), tags))[0] == 0 {
-		t.Errorf("the tag has %d tables", tablesIn(c))
+	if c := must(w.LoadTag(t.Context(), tags[0])); tablesIn(c.Reader()) != 3 || must(w.TagSizes(t.Context(), tags))[0] == 0 {
+		t.Errorf("the tag has %d tables", tablesIn(c.Reader()))
 	}
 }
 
@@ -453,7 +453,7 @@ func TestATimeThatTheChainCannotGiveIsRefused(t *testing.T) {
 		}
 	}
 	for at, want := range map[int64]int{1000: 1, 2999: 2, 3000: 3, 5000: 5, 9000: 5} {
-		if got := tablesIn(must(w.LoadAt(t.Context(), at, ""))); got != want {
+		if got := tablesIn(must(w.LoadAt(t.Context(), at, "")).Reader()); got != want {
 			t.Errorf("at %d there were %d tables, not %d", at, got, want)
 		}
 	}

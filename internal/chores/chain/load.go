@@ -60,7 +60,7 @@ func (s *search) notWhole(name Name) error {
 }
 
 // TagsOf returns where the store has, or will have, the states of a shard's tags.
-func TagsOf(c *catalog.Catalog) (tags []*wire.TagLink) {
+func TagsOf(c *catalog.Reader) (tags []*wire.TagLink) {
 	for _, h := range c.Backups().GetHolds() {
 		if h.At != nil {
 			tags = append(tags, h.At)
@@ -69,11 +69,11 @@ func TagsOf(c *catalog.Catalog) (tags []*wire.TagLink) {
 	return tags
 }
 
-// LoadTag is Load for the state of a tag. An epoch's is good only for what catalog.BackToEpoch says.
+// LoadTag is Load for the state of a tag. An epoch's is good only for what catalog.Offline.BackToEpoch says.
 func (f Folder) LoadTag(ctx context.Context, tag *wire.TagLink) (*catalog.Catalog, error) {
 	c, _, err := f.Load(ctx, Name(tag.GetLink()))
 	if err == nil && tag.GetNumber() != 0 {
-		err = c.BackToEpoch(tag.GetNumber())
+		err = c.Offline().BackToEpoch(tag.GetNumber())
 	}
 	if err != nil {
 		return nil, err

@@ -98,7 +98,7 @@ func (s *search) rebuildByTrail(ctx context.Context, request *shard.Rebuild, lin
 	if err != nil {
 		return nil, nil, err
 	}
-	return request.Snapshot, c.Pager().Writer().Checkpoint(c.RootNow()), nil
+	return request.Snapshot, c.Reader().Pager().Writer().Checkpoint(c.Storage().RootNow()), nil
 }
 
 func (s *search) checkpointAfter(ctx context.Context, name Name, entries [][]byte) (io.WriterTo, error) {
@@ -106,11 +106,11 @@ func (s *search) checkpointAfter(ctx context.Context, name Name, entries [][]byt
 	if err != nil {
 		return nil, err
 	}
-	preface := outbox.PrefaceOf(&wire.Unshipped{Link: string(name), Count: c.Chain().GetNamed(), Entries: entries, Changed: true})
+	preface := outbox.PrefaceOf(&wire.Unshipped{Link: string(name), Count: c.Reader().Chain().GetNamed(), Entries: entries, Changed: true})
 	if _, err := s.apply(c, readLink{link, entries}, nil); err != nil {
 		return nil, err
 	}
-	checkpoint := c.Pager().Writer().Checkpoint(c.RootNow())
+	checkpoint := c.Reader().Pager().Writer().Checkpoint(c.Storage().RootNow())
 	checkpoint.Preface = preface
 	return checkpoint, nil
 }

@@ -42,7 +42,7 @@ func (f Folder) replay(ctx context.Context, p Path, stop stopper) (*catalog.Cata
 	if err != nil {
 		return nil, Link{}, err
 	}
-	if root := c.Settings().GetRoot(); root != f.Root {
+	if root := c.Reader().Settings().GetRoot(); root != f.Root {
 		return nil, Link{}, fmt.Errorf("the history in %s belongs under the root %q, where its files are: a copy must keep that name, in another bucket or store", f.Prefix(), root)
 	}
 	for rest := p.links[1:]; len(rest) > 0; {
@@ -94,7 +94,7 @@ func (f Folder) apply(c *catalog.Catalog, link readLink, stop stopper) (stopped 
 		if err != nil {
 			return false, fmt.Errorf("an entry of %s%s: %w", f.Prefix(), link.Name, err)
 		}
-		c.ShedAtOnce(replayBudget)
+		c.Storage().ShedAtOnce(replayBudget)
 	}
 	return len(entries) < len(link.entries), nil
 }

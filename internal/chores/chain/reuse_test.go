@@ -23,7 +23,7 @@ func newPagedWriter(t *testing.T) *pagedWriter {
 	w := &pagedWriter{writer: newWriter(t)}
 	for i := range w.replicas {
 		var whole bytes.Buffer
-		must(w.state.Freeze().WriteTo(&whole))
+		must(w.state.Storage().Freeze().WriteTo(&whole))
 		w.replicas[i] = must(catalog.Read(&whole, &segment.Memory{Segments: map[segment.ID][]byte{}, IDs: rand.NewPCG(uint64(i), 0)}))
 	}
 	w.grow(300)
@@ -39,15 +39,15 @@ func (w *pagedWriter) grow(tables int) {
 			must(c.Replay(new(must(wire.ReadEntry(data)))))
 		}
 		for range 2 {
-			c.ShedIdle()
-			c.ShedAtOnce(0)
+			c.Storage().ShedIdle()
+			c.Storage().ShedAtOnce(0)
 		}
 	}
 }
 
 // begin names a checkpoint of the last link, and returns what writes it.
 func (w *pagedWriter) begin(replica int) func() Checkpoint {
-	link, state := w.last, w.replicas[replica].Checkpoint()
+	link, state := w.last, w.replicas[replica].Storage().Checkpoint()
 	upload := &Upload{Reusable: must(w.Reusable(w.Context(), w.path.Checkpoint, w.floor))}
 	return func() Checkpoint { return must(w.PutCheckpoint(w.Context(), link, state, upload)) }
 }
@@ -110,7 +110,7 @@ func TestADamagedPieceIsMendedOnlyFromItsOwnSegment(t *testing.T) {
 	piece := w.path.Objects()[0]
 	w.flip(piece.Name, 20)
 	for _, replica := range []int{1, 0} {
-		mended := must(w.Mend(t.Context(), piece, w.replicas[replica].Pager().Writer().Set()))
+		mended := must(w.Mend(t.Context(), piece, w.replicas[replica].Reader().Pager().Writer().Set()))
 		if err := w.Verify(t.Context(), piece); mended != (replica == 0) || mended != (err == nil) {
 			t.Errorf("replica %d: mended is %v, and reading back gives %v", replica, mended, err)
 		}

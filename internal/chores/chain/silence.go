@@ -20,7 +20,7 @@ import (
 func (f Folder) checkIdle(ctx context.Context, last *wire.LinkHeader, timeMs int64) error {
 	return f.OfShard(catalog.ClusterShard).atEndOfLog(ctx, timeMs, func(s *search, g goal) error {
 		first, _, err := s.load(ctx, g, nil)
-		if err == nil && first.Chain().WholeUntil(last) < timeMs {
+		if err == nil && first.Reader().Chain().WholeUntil(last) < timeMs {
 			return ErrOutOfReach
 		}
 		return err
@@ -92,10 +92,10 @@ func (s *search) checkGap(ctx context.Context, before Name, link *wire.LinkHeade
 // restores reports whether a link with no parent is that of a restore from just the head before it. Any other skips some log.
 func (s *search) restores(ctx context.Context, link *wire.LinkHeader) (bool, error) {
 	after, _, err := s.load(ctx, goal{end: Name(link.GetName())}, nil)
-	if err != nil || !after.Recovery().GetRestoring() || !after.Chain().Owns(link.GetPrevious()) {
+	if err != nil || !after.Reader().Recovery().GetRestoring() || !after.Reader().Chain().Owns(link.GetPrevious()) {
 		return false, err
 	}
-	first := after.Chain().GetEpoch().GetLink()
+	first := after.Reader().Chain().GetEpoch().GetLink()
 	before, _, err := s.load(ctx, goal{end: Name(link.GetPrevious())}, nil)
-	return err == nil && before.Chain().Next() == first, err
+	return err == nil && before.Reader().Chain().Next() == first, err
 }

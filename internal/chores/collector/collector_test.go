@@ -229,7 +229,7 @@ func TestAPathOfAnotherIncarnationIsNeverAnOrphan(t *testing.T) {
 		seen.Add(l.prefix + "0")
 		seen.Add(strings.Replace(l.prefix, "a1", "b2", 1) + "0")
 		w.look(func(c *catalog.Catalog) {
-			if got := seen.Sweep(c).Orphans(seen.Paths()); !slices.Equal(got, seen.Paths()[:1]) {
+			if got := seen.Sweep(c.Reader()).Orphans(seen.Paths()); !slices.Equal(got, seen.Paths()[:1]) {
 				w.Errorf("orphans: %v", got)
 			}
 		})

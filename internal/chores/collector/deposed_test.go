@@ -26,15 +26,15 @@ type deposed struct {
 
 func (deposed) Leads() bool { return true }
 
-func (d deposed) Inspect(_ context.Context, f func(*catalog.Catalog)) error {
-	d.look(func(*catalog.Catalog) { f(d.old) })
+func (d deposed) Inspect(_ context.Context, f func(*catalog.Reader)) error {
+	d.look(func(*catalog.Catalog) { f(d.old.Reader()) })
 	return nil
 }
 
 // pauseBehindTheLeadersBack pauses deleting, and gives a collector that has not heard of it a long time.
 func (w *world) pauseBehindTheLeadersBack() {
 	var saved bytes.Buffer
-	w.look(func(c *catalog.Catalog) { _, _ = c.Freeze().WriteTo(&saved) })
+	w.look(func(c *catalog.Catalog) { _, _ = c.Storage().Freeze().WriteTo(&saved) })
 	old, err := catalog.Load(&saved)
 	if err != nil {
 		w.Fatal(err)
@@ -109,7 +109,7 @@ func TestALeaderThatMustStopDeletingPartWayReportsNothing(t *testing.T) {
 	for _, cause := range []error{chain.ErrOvertaken, errNewTerms, errors.New("the shard has no turn")} {
 		w := &world{bucket: &bucket{objects: map[string]int64{}}, catalog: catalog.New(0, 0xa1, &tampv1.Settings{})}
 		c := &collector{env: chores.Machine{}, shard: replica{world: w}, guard: failingGuard{guard{w}, new(atomic.Int64), cause}}
-		store := &site{Store: w.bucket, chain: w.catalog.Chain(), deleteDelayMs: w.catalog.Settings().GetDeleteDelayMs()}
+		store := &site{Store: w.bucket, chain: w.catalog.Reader().Chain(), deleteDelayMs: w.catalog.Reader().Settings().GetDeleteDelayMs()}
 		if undeleted, err := c.deleteAll(t.Context(), store, paths); !errors.Is(err, cause) {
 			t.Errorf("after %q it would report %d files as held: %v", cause, len(undeleted), err)
 		}

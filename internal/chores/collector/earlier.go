@@ -26,7 +26,7 @@ func (c *earlierUploads) step(ctx context.Context) (time.Duration, error) {
 		root  string
 		shard uint32
 	)
-	store, err := c.view(ctx, c.shard.Inspect, func(cat *catalog.Catalog) {
+	store, err := c.view(ctx, c.shard.Inspect, func(cat *catalog.Reader) {
 		if epoch := cat.Chain().FirstSwept(); epoch != c.epoch {
 			c.epoch, c.beganMs = epoch, cat.TimeMs()
 		}
@@ -76,7 +76,7 @@ func (c *earlierUploads) step(ctx context.Context) (time.Duration, error) {
 func (c *earlierUploads) seenOf(root string, deleting bool) *Seen {
 	seen := NewSeen(root)
 	seen.packFate = collect.PackIsEarlierUpload
-	seen.sweep = func(cat *catalog.Catalog, tables []catalog.TableID) *collect.Sweep {
+	seen.sweep = func(cat *catalog.Reader, tables []catalog.TableID) *collect.Sweep {
 		isSpared := func(id catalog.TableID) bool { return deleting && cat.HasEditionFrom(id, c.beganMs) }
 		return collect.NewSweep(cat.SweepEarlier(slices.DeleteFunc(slices.Clone(tables), isSpared), deleting))
 	}
@@ -99,7 +99,7 @@ func (c *collector) eachBatch(ctx context.Context, store Store, shard uint32, fo
 
 func (c *collector) countOrphans(ctx context.Context, store Store, seen *Seen, total *tampv1.EarlierUploads) error {
 	var sweep *collect.Sweep
-	if err := c.shard.Read(ctx, func(cat *catalog.Catalog) { sweep = seen.Sweep(cat) }); err != nil {
+	if err := c.shard.Read(ctx, func(cat *catalog.Reader) { sweep = seen.Sweep(cat) }); err != nil {
 		return err
 	}
 	orphans := sweep.Orphans(seen.paths)

@@ -26,7 +26,7 @@ func TestAnEarlierUploadOutlastsTheLoadsFromBeforeTheRecovery(t *testing.T) {
 		w.apply(&wire.Command{Op: &wire.Command_AlterTable{AlterTable: &tampv1.AlterTableRequest{Table: "p", DeletingPaused: new(false)}}})
 		remove := func(pass uint64) {
 			step := &wire.EarlierStep{Kind: wire.EarlierStep_KIND_REMOVE, Pass: pass}
-			w.look(func(c *catalog.Catalog) { step.FirstCounter = c.Chain().FirstSwept() })
+			w.look(func(c *catalog.Catalog) { step.FirstCounter = c.Reader().Chain().FirstSwept() })
 			w.apply(&wire.Command{Op: &wire.Command_Earlier{Earlier: step}})
 			time.Sleep(time.Minute)
 		}
@@ -50,7 +50,7 @@ func TestAnObjectThatIsDeletedAfterItWasListedIsNotCountedAsAnUpload(t *testing.
 		w.apply(&wire.Command{Op: &wire.Command_RecordLives{RecordLives: &wire.RecordLives{Lives: []uint64{2}}}})
 		c := &collector{env: chores.Machine{}, shard: replica{world: w}}
 		var root string
-		w.look(func(cat *catalog.Catalog) { root = cat.Settings().GetRoot() })
+		w.look(func(cat *catalog.Catalog) { root = cat.Reader().Settings().GetRoot() })
 		seen := (&earlierUploads{collector: c}).seenOf(root, false)
 		if _, err := seen.list(w.Context(), w.bucket, 0, "", ""); err != nil {
 			w.Fatal(err)

@@ -27,7 +27,7 @@ func (e *endedEditions) step(ctx context.Context) (time.Duration, error) {
 		prefixes []string
 		last     int64
 	)
-	store, err := e.view(ctx, e.shard.Inspect, func(c *catalog.Catalog) {
+	store, err := e.view(ctx, e.shard.Inspect, func(c *catalog.Reader) {
 		if last = c.LastEdition(); last != 0 && e.mayDelete(c) && len(c.Diverged()) == 0 {
 			pass, prefixes = editionPass{root: c.Settings().GetRoot(), shard: c.Shard(), clock: c.EditionClock(), next: math.MaxInt64}, c.EditionPrefixes()
 		}

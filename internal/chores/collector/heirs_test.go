@@ -79,7 +79,7 @@ func TestFilesStopCountingAsHeldOnceTheCauseIsMendedThoughDeletingIsPaused(t *te
 		time.Sleep(time.Minute)
 		w.wantGarbage("t", 0, 0)
 		w.look(func(c *catalog.Catalog) {
-			if err := c.Check(); err != nil {
+			if err := c.Reader().Check(); err != nil {
 				t.Error(err)
 			}
 		})

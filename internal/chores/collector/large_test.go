@@ -84,7 +84,7 @@ type largeTable struct {
 func newLargeTable(files, orphans int) *largeTable {
 	settings := &tampv1.Settings{Store: &tampv1.Store{Endpoint: "http://store.invalid"}}
 	l := &largeTable{world: &world{start: time.Now(), bucket: &bucket{}, catalog: catalog.New(0, 0xa1, settings)}, store: &largeBucket{lost: map[string]bool{}}}
-	l.catalog.UseDisk(segment.NewWriter(segstore.NewScratch("", rand.NewPCG(1, 1))))
+	l.catalog.Storage().UseDisk(segment.NewWriter(segstore.NewScratch("", rand.NewPCG(1, 1))))
 	l.create("t")
 	for i := range 1000 + orphans {
 		l.store.names = append(l.store.names, fmt.Sprintf("%032d", i))
@@ -96,7 +96,7 @@ func newLargeTable(files, orphans int) *largeTable {
 			paths[i] = lease.prefix + l.store.names[i]
 		}
 		l.commit(lease, 1, paths[orphans:]...)
-		l.catalog.ShedAtOnce(1 << 20)
+		l.catalog.Storage().ShedAtOnce(1 << 20)
 		l.store.prefixes, l.orphans = append(l.store.prefixes, lease.prefix), append(l.orphans, paths[:orphans]...)
 	}
 	slices.Sort(l.store.prefixes)
@@ -125,7 +125,7 @@ type counting struct {
 	reads *int
 }
 
-func (c counting) Read(ctx context.Context, f func(*catalog.Catalog)) error {
+func (c counting) Read(ctx context.Context, f func(*catalog.Reader)) error {
 	*c.reads++
 	return c.replica.Read(ctx, f)
 }
@@ -172,7 +172,7 @@ func TestARollCallFindsEachMissingFileOfACrowd(t *testing.T) {
 	l := newLargeTable(3*rollCallBatch, 0)
 	want := map[string]uint64{l.lose(l.store.len() - 1): 100, l.lose(77_777): 100, l.lose(0): 100, "elsewhere/a": 1, l.store.path(5): 99}
 	files := func(yield func(string, uint64) bool) {
-		l.catalog.LiveSizes(yield)
+		l.catalog.Reader().LiveSizes(yield)
 		_ = yield("elsewhere/a", 1) && yield(l.store.path(5), 99)
 	}
 	found, err := RollCall(t.Context(), chores.Machine{}, l.store, files)
@@ -219,7 +219,7 @@ func BenchmarkSweepOfALargeTable(b *testing.B) {
 
 func BenchmarkLookingForEveryFile(b *testing.B) {
 	atTwoSizes(b, 0, func(b *testing.B, l *largeTable) {
-		if files, err := RollCall(b.Context(), chores.Machine{}, l.store, l.catalog.LiveSizes); err != nil || !files.AllTicked() {
+		if files, err := RollCall(b.Context(), chores.Machine{}, l.store, l.catalog.Reader().LiveSizes); err != nil || !files.AllTicked() {
 			b.Fatal(err)
 		}
 	})

@@ -24,7 +24,7 @@ func (w *world) replace(l held) (output string) {
 	table := w.info("t")
 	guard := &tampv1.Replacement{TableId: table.Id, Incarnation: table.Incarnation, Cells: &tampv1.Cells{}, Version: &table.Version, Read: []*tampv1.CellVersion{{}}}
 	w.look(func(c *catalog.Catalog) {
-		facts, _ := c.Table("t").Newest(catalog.Cell{})
+		facts, _ := c.Reader().Table("t").Newest(catalog.Cell{})
 		guard.Read[0].Written = uint64(facts.Written)
 	})
 	w.apply(&wire.Command{Op: &wire.Command_Result{Result: rules.ResultOf(&tampv1.CommitRequest{
@@ -108,7 +108,7 @@ func TestWhatABackupKeptIsHeldWhileItsRowsHaveNoOtherSoundCopy(t *testing.T) {
 
 					removal := &tampv1.AlterTableRequest{Table: "t", Remove: &tampv1.FileRemoval{Path: live}}
 					w.look(func(c *catalog.Catalog) {
-						_, found := c.Table("t").Image().Locate(removal.Remove)
+						_, found := c.Reader().Table("t").Image().Locate(removal.Remove)
 						got := c.Apply(&wire.Entry{Commands: []*wire.Command{{Op: &wire.Command_AlterTable{AlterTable: removal}}}})[0]
 						if found.GetFiles() != 2 || !strings.Contains(got.GetRefusal().GetReason(), first[0]) {
 							w.Fatalf("a removal of the live file finds %v, and gets %v", found, got.GetRefusal())

@@ -42,8 +42,8 @@ func TestOnlyAFileThatIsStillLiveIsCalledMissing(t *testing.T) {
 		c := &collector{env: chores.Machine{}, shard: replica{world: w}, log: slog.New(slog.NewTextHandler(&log, nil))}
 		imageNow := func() (image *table.Image) {
 			w.look(func(cat *catalog.Catalog) {
-				id := cat.Table("t").ID()
-				image = collect.NewSweep(cat.Sweep([]catalog.TableID{id})).Image(id)
+				id := cat.Reader().Table("t").ID()
+				image = collect.NewSweep(cat.Reader().Sweep([]catalog.TableID{id})).Image(id)
 			})
 			return image
 		}

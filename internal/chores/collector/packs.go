@@ -29,7 +29,7 @@ type emptiedPacks struct {
 
 func (e *emptiedPacks) step(ctx context.Context) (time.Duration, error) {
 	var recorded, emptied int
-	err := e.shard.Inspect(ctx, func(c *catalog.Catalog) {
+	err := e.shard.Inspect(ctx, func(c *catalog.Reader) {
 		if e.mayDelete(c) {
 			recorded, emptied = c.CountPacks()
 		}
@@ -40,7 +40,7 @@ func (e *emptiedPacks) step(ctx context.Context) (time.Duration, error) {
 		return idleRest / 2, nil
 	}
 	var sweep collect.PackSweep
-	store, err := e.view(ctx, e.shard.Read, func(c *catalog.Catalog) { sweep.PackFacts = c.PackFacts() })
+	store, err := e.view(ctx, e.shard.Read, func(c *catalog.Reader) { sweep.PackFacts = c.PackFacts() })
 	if err != nil {
 		return idleRest, err
 	}
@@ -57,7 +57,7 @@ func (e *emptiedPacks) step(ctx context.Context) (time.Duration, error) {
 }
 
 func (c *collector) judgePacks(ctx context.Context) (sweep collect.PackSweep, err error) {
-	err = c.shard.Read(ctx, func(cat *catalog.Catalog) {
+	err = c.shard.Read(ctx, func(cat *catalog.Reader) {
 		sweep.PackFacts = cat.PackFacts()
 		sweep.Stopped = sweep.Stopped || !c.mayDelete(cat)
 	})

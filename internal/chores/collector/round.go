@@ -39,7 +39,7 @@ type removal struct {
 	offered bool
 }
 
-// DueRound takes about maxFiles files from the result of Catalog.DueGarbage. Every table gets a share,
+// DueRound takes about maxFiles files from the result of Reader.DueGarbage. Every table gets a share,
 // so one that the store refuses to delete from cannot stop the others. It goes on from the last removal that has been
 // taken from each table, and updates that.
 func DueRound(tables []*collect.Garbage, taken map[catalog.TableID]uint64, maxFiles int, desk *checks.Desk) *Round {
@@ -64,7 +64,7 @@ type Cursor struct {
 	number uint64
 }
 
-// HeldRound takes about maxFiles files after a cursor from the result of Catalog.HeldGarbage.
+// HeldRound takes about maxFiles files after a cursor from the result of Reader.HeldGarbage.
 // It returns the zero Cursor once it has reached the end.
 func HeldRound(tables []*collect.Garbage, after Cursor, maxFiles int, desk *checks.Desk) (*Round, Cursor) {
 	r := &Round{retry: true}

@@ -30,7 +30,7 @@ func (s *sifter) sift(ctx context.Context, shard Shard, seen *Seen, more bool) (
 	}
 	if s.sieve == nil {
 		var sweep *collect.Sweep
-		if err := shard.Read(ctx, func(c *catalog.Catalog) { sweep = seen.Sweep(c) }); err != nil {
+		if err := shard.Read(ctx, func(c *catalog.Reader) { sweep = seen.Sweep(c) }); err != nil {
 			return nil, err
 		}
 		s.sieve, s.waiting = sweep.Sieve(table), seen.emptied()

@@ -14,7 +14,7 @@ import (
 )
 
 func (w *world) configure(change *tampv1.Settings) {
-	w.look(func(c *catalog.Catalog) { change.Revision = c.Settings().GetRevision() })
+	w.look(func(c *catalog.Catalog) { change.Revision = c.Reader().Settings().GetRevision() })
 	w.apply(&wire.Command{Op: &wire.Command_Configure{Configure: &tampv1.ConfigureRequest{Settings: change}}})
 }
 

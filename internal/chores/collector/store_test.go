@@ -56,7 +56,7 @@ func checkWith(t *testing.T, store Store, outputs ...*tampv1.File) (map[string]e
 func deleteWith(ctx context.Context, b *bucket, store Store, paths []string) (map[string]error, error) {
 	w := &world{bucket: b, catalog: catalog.New(0, 0xa1, &tampv1.Settings{})}
 	c := &collector{env: chores.Machine{}, shard: replica{world: w}, guard: guard{w}}
-	return c.deleteAll(ctx, &site{Store: store, chain: w.catalog.Chain(), deleteDelayMs: w.catalog.Settings().GetDeleteDelayMs()}, paths)
+	return c.deleteAll(ctx, &site{Store: store, chain: w.catalog.Reader().Chain(), deleteDelayMs: w.catalog.Reader().Settings().GetDeleteDelayMs()}, paths)
 }
 
 func TestADeletionIsNotRetriedInAStoreThatCameBackAsAnother(t *testing.T) {

@@ -28,8 +28,8 @@ func TestAFileThatNoListingShowsIsAskedForBeforeItIsCalledMissing(t *testing.T) 
 	for _, files := range []int{rollCallBatch / 5, 2 * rollCallBatch} {
 		l := newLargeTable(files, 0)
 		want := map[string]uint64{l.lose(20): 100}
-		found, err := RollCall(t.Context(), chores.Machine{}, hiding{l.store, l.store.path(500)}, l.catalog.LiveSizes)
-		if got := maps.Collect(found.Unticked(l.catalog.LiveSizes)); err != nil || !maps.Equal(got, want) {
+		found, err := RollCall(t.Context(), chores.Machine{}, hiding{l.store, l.store.path(500)}, l.catalog.Reader().LiveSizes)
+		if got := maps.Collect(found.Unticked(l.catalog.Reader().LiveSizes)); err != nil || !maps.Equal(got, want) {
 			t.Errorf("of %d files it lacks %v, not %v: %v", files, got, want, err)
 		}
 	}

@@ -166,7 +166,7 @@ func (g guard) Turn() (turn string) {
 }
 
 func (g guard) Confirm(ctx context.Context) (state chainstate.State, err error) {
-	g.look(func(c *catalog.Catalog) { state = c.Chain() })
+	g.look(func(c *catalog.Catalog) { state = c.Reader().Chain() })
 	return state, g.Look(ctx, state)
 }
 
@@ -185,7 +185,7 @@ func (g guard) Look(context.Context, chainstate.State) error {
 // settle logs what a shipper and the replicas do for one link.
 func (w *world) settle() {
 	w.look(func(c *catalog.Catalog) {
-		count, tenure := c.Chain().Next(), c.Chain().GetTenure()
+		count, tenure := c.Reader().Chain().Next(), c.Reader().Chain().GetTenure()
 		name := fmt.Sprintf("turn-%08x", count)
 		for _, step := range []*wire.ChainStep{
 			{Tenure: tenure, Step: &wire.ChainStep_Cut{Cut: &wire.Cut{Name: name}}},
@@ -205,7 +205,7 @@ func (w *world) override() {
 
 func (w *world) enter(phase tampv1.ChainPhase) {
 	step := &wire.ChainStep{Step: &wire.ChainStep_Enter{Enter: phase}}
-	w.look(func(c *catalog.Catalog) { step.Tenure = c.Chain().GetTenure() })
+	w.look(func(c *catalog.Catalog) { step.Tenure = c.Reader().Chain().GetTenure() })
 	w.apply(&wire.Command{Op: &wire.Command_Chain{Chain: step}})
 }
 
@@ -260,12 +260,12 @@ func (r replica) Leads() (leads bool) {
 	return leads
 }
 
-func (r replica) Inspect(_ context.Context, f func(*catalog.Catalog)) error {
-	r.look(f)
+func (r replica) Inspect(_ context.Context, f func(*catalog.Reader)) error {
+	r.look(func(c *catalog.Catalog) { f(c.Reader()) })
 	return nil
 }
 
-func (r replica) Read(ctx context.Context, f func(*catalog.Catalog)) error { return r.Inspect(ctx, f) }
+func (r replica) Read(ctx context.Context, f func(*catalog.Reader)) error { return r.Inspect(ctx, f) }
 
 func (r replica) Log(_ context.Context, _ uint32, commands ...*wire.Command) (*wire.Outcome, error) {
 	for _, cmd := range commands {
@@ -281,7 +281,7 @@ func (r replica) Log(_ context.Context, _ uint32, commands ...*wire.Command) (*w
 func (w *world) look(f func(*catalog.Catalog)) {
 	w.loop.Lock()
 	defer w.loop.Unlock()
-	if w.catalog.HasDeadline() {
+	if w.catalog.Reader().HasDeadline() {
 		w.catalog.Apply(&wire.Entry{TimeMs: time.Since(w.start).Milliseconds()})
 	}
 	f(w.catalog)
@@ -303,7 +303,7 @@ func (w *world) create(table string) {
 }
 
 func (w *world) info(table string) (info *tampv1.Table) {
-	w.look(func(c *catalog.Catalog) { info = c.Table(table).Info() })
+	w.look(func(c *catalog.Catalog) { info = c.Reader().Table(table).Info() })
 	return info
 }
 
@@ -330,8 +330,8 @@ func (w *world) grant(table string) held {
 	w.claims++
 	grant := &wire.Grant{Session: 1, Call: w.claims}
 	w.look(func(c *catalog.Catalog) {
-		grant.Table = uint64(c.Table(table).ID())
-		for run := range c.Table(table).Runs {
+		grant.Table = uint64(c.Reader().Table(table).ID())
+		for run := range c.Reader().Table(table).Runs {
 			grant.Positions = append(grant.Positions, uint64(run.Position))
 		}
 	})

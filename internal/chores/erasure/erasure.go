@@ -113,7 +113,7 @@ type view struct {
 func (e *eraser) view(ctx context.Context) (v view, err error) {
 	for after, more := catalog.TableID(0), true; more && err == nil; {
 		more = false
-		err = e.shard.Inspect(ctx, func(c *catalog.Catalog) {
+		err = e.shard.Inspect(ctx, func(c *catalog.Reader) {
 			if c.Level() < wire.Level5 || !c.HasStore() || !c.Chain().MayDelete() || c.RefuseWrite() != nil || after != 0 && v.mark != c.StoreMark() {
 				v.work = nil
 				return
@@ -136,7 +136,7 @@ func (e *eraser) view(ctx context.Context) (v view, err error) {
 	return v, err
 }
 
-func purgeGap(c *catalog.Catalog) time.Duration {
+func purgeGap(c *catalog.Reader) time.Duration {
 	var live uint64
 	if c.Pager().HasDisk() {
 		_, live = c.Pager().Writer().Bytes()

@@ -38,7 +38,7 @@ type search struct {
 
 func (e *eraser) search(ctx context.Context, v view, store Store, work catalog.ErasureWork) error {
 	s := &search{eraser: e, store: store, root: v.root, deletions: work.ToSearch}
-	if err := e.shard.Read(ctx, func(c *catalog.Catalog) { s.inventory = c.Inventory(work.Table) }); err != nil || s.inventory == nil {
+	if err := e.shard.Read(ctx, func(c *catalog.Reader) { s.inventory = c.Inventory(work.Table) }); err != nil || s.inventory == nil {
 		return err
 	}
 	result := &wire.SearchResult{Table: uint64(work.Table)}
@@ -93,7 +93,7 @@ func (s *search) chains(ctx context.Context) (string, error) {
 // chainOf returns where a shard's chain is clean of a purge, and the chain's state.
 func (s *search) chainOf(ctx context.Context, shard uint32, purge uint64) (cleanFrom string, state *wire.Chain, err error) {
 	if shard == s.id {
-		err = s.shard.Inspect(ctx, func(c *catalog.Catalog) { cleanFrom, state = catalog.CleanFrom(c.Purges(), purge), c.Chain().Chain })
+		err = s.shard.Inspect(ctx, func(c *catalog.Reader) { cleanFrom, state = catalog.CleanFrom(c.Purges(), purge), c.Chain().Chain })
 		return cleanFrom, state, err
 	}
 	answer, err := s.log(ctx, shard, &wire.ErasureStep{Step: &wire.ErasureStep_Ask{}})

@@ -43,7 +43,7 @@ func Chore(id uint32, shard Shard, now Clock) chores.Chore {
 
 func (j *joiner) step(ctx context.Context) (time.Duration, error) {
 	joining := false
-	err := j.shard.Inspect(ctx, func(c *catalog.Catalog) {
+	err := j.shard.Inspect(ctx, func(c *catalog.Reader) {
 		c.JoiningAfter(0)(func(*catalog.Table) bool { joining = c.RefuseWrite() == nil; return false })
 	})
 	if err != nil || !joining {
@@ -56,7 +56,7 @@ func (j *joiner) step(ctx context.Context) (time.Duration, error) {
 	j.logged = j.logged && j.after != 0
 	var due []*table.Image
 	after := j.after
-	if err := j.shard.Inspect(ctx, func(c *catalog.Catalog) { due, after = dueAfter(c, after, now) }); err != nil {
+	if err := j.shard.Inspect(ctx, func(c *catalog.Reader) { due, after = dueAfter(c, after, now) }); err != nil {
 		return rest, err
 	}
 	j.after = after
@@ -77,7 +77,7 @@ func (j *joiner) step(ctx context.Context) (time.Duration, error) {
 }
 
 // dueAfter returns the next tables that may have windows to join, and the last that it looked at, or 0 at the end.
-func dueAfter(c *catalog.Catalog, after catalog.TableID, now time.Time) (due []*table.Image, last catalog.TableID) {
+func dueAfter(c *catalog.Reader, after catalog.TableID, now time.Time) (due []*table.Image, last catalog.TableID) {
 	seen := 0
 	for t := range c.JoiningAfter(after) {
 		if t.JoinIsDue(now.Unix()) {

@@ -107,7 +107,7 @@ func (m *migrator) view(ctx context.Context) (v view, err error) {
 	var inheritance *wire.Inheritance
 	var settings *tampv1.Settings
 	var location *tampv1.Store
-	err = m.shard.Read(ctx, func(c *catalog.Catalog) {
+	err = m.shard.Read(ctx, func(c *catalog.Reader) {
 		inheritance, settings, location = c.Inheritance(), c.Settings(), c.ChainStore()
 		epoch := c.Chain().GetEpoch().GetNumber()
 		v = view{
@@ -135,7 +135,7 @@ func (m *migrator) view(ctx context.Context) (v view, err error) {
 
 func (m *migrator) step(ctx context.Context) (time.Duration, error) {
 	var now chainstate.State
-	if err := m.shard.Inspect(ctx, func(c *catalog.Catalog) { now = c.Chain() }); err != nil || now.Phase() != chainstate.Migrating {
+	if err := m.shard.Inspect(ctx, func(c *catalog.Reader) { now = c.Chain() }); err != nil || now.Phase() != chainstate.Migrating {
 		return rest, err
 	}
 	if now.GetTenure() == m.readIn && m.env.Now().Sub(m.readAt).Abs() < heldUpRest && m.waits(ctx, now) {

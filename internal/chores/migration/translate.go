@@ -62,7 +62,7 @@ func (m *migrator) isStranger(ctx context.Context, v view, r *records, cluster u
 		}
 		saved, err := v.vault.Load(ctx, backup.Info{ID: b.ID, OldLayout: true, Shards: b.Shards}, m.id)
 		if err == nil {
-			m.strangers[cluster] = saved.Incarnations()[0] != v.had.GetIncarnations()[0]
+			m.strangers[cluster] = saved.Reader().Incarnations()[0] != v.had.GetIncarnations()[0]
 			return m.strangers[cluster], nil
 		}
 		if m.failedLoads++; m.failedLoads < maxFailedLoads {

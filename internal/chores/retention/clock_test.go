@@ -30,7 +30,7 @@ func TestAFastClockDropsNoLiveWindow(t *testing.T) {
 		for _, answers = range []int{2, 1, 0, 0, 2, 2, 2, 2, 2, 2, 2, 2} {
 			time.Sleep(time.Minute)
 			_, _ = confirmedPass(t.Context(), s, clock, began.Add(2*time.Since(began)))
-			if got := s.catalog.Table("t").Retention().GetCutoff(); got > Cutoff(r, time.Now()) || s.stalled == 0 && got != Cutoff(r, time.Now()) {
+			if got := s.catalog.Reader().Table("t").Retention().GetCutoff(); got > Cutoff(r, time.Now()) || s.stalled == 0 && got != Cutoff(r, time.Now()) {
 				t.Fatalf("after %v the cutoff is %d s ahead", time.Since(began), got-Cutoff(r, time.Now()))
 			}
 		}
@@ -55,7 +55,7 @@ func TestASlowStoreDelaysRetentionWithoutStoppingIt(t *testing.T) {
 			time.Sleep(time.Minute)
 			_, err = confirmedPass(t.Context(), s, clock, time.Now())
 		}
-		if lag := Cutoff(r, storeTime()) - s.catalog.Table("t").Retention().GetCutoff(); lag != 0 {
+		if lag := Cutoff(r, storeTime()) - s.catalog.Reader().Table("t").Retention().GetCutoff(); lag != 0 {
 			t.Errorf("the cutoff is %d s behind the store's clock", lag)
 		}
 		if s.stalled != 1 || err == nil || !strings.Contains(err.Error(), "1h0m0s ahead") || strings.Contains(err.Error(), "resume") {

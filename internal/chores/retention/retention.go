@@ -87,7 +87,7 @@ func Next(r *tampv1.Retention, now time.Time) *tampv1.Retention {
 type Shard interface {
 	Leads() bool
 	// Inspect shows the catalog, which may be behind, on the shard's loop.
-	Inspect(context.Context, func(*catalog.Catalog)) error
+	Inspect(context.Context, func(*catalog.Reader)) error
 	Alter(context.Context, *tampv1.AlterTableRequest) error
 	// SetStalled publishes how many tables' cutoffs wait for an operator.
 	SetStalled(tables uint64)
@@ -118,7 +118,7 @@ func Run(ctx context.Context, shard Shard, clock *Clock, log *slog.Logger) {
 // confirmedPass asks for no other clock in a shard that has no retention.
 func confirmedPass(ctx context.Context, shard Shard, clock *Clock, now time.Time) (visits int, err error) {
 	retaining := false
-	err = shard.Inspect(ctx, func(c *catalog.Catalog) {
+	err = shard.Inspect(ctx, func(c *catalog.Reader) {
 		c.RetainingAfter(0)(func(*catalog.Table) bool { retaining = true; return false })
 	})
 	limit := now
@@ -132,7 +132,7 @@ func confirmedPass(ctx context.Context, shard Shard, clock *Clock, now time.Time
 }
 
 // onlyDeletionsStalled counts the other tables that "tamp resume --retention" would resume.
-func onlyDeletionsStalled(c *catalog.Catalog, now time.Time) (tables uint64) {
+func onlyDeletionsStalled(c *catalog.Reader, now time.Time) (tables uint64) {
 	for _, id := range c.DeletingTables() {
 		if t := c.TableByID(id); t != nil && t.DeletionsPaused() && !Stalled(t.Retention(), now) {
 			tables++
@@ -151,7 +151,7 @@ func pass(ctx context.Context, shard Shard, now, limit time.Time) (visits int, e
 	alters.SetLimit(parallelAlters)
 	for more := true; more && err == nil; visits++ {
 		var requests []*tampv1.AlterTableRequest
-		err = shard.Inspect(ctx, func(c *catalog.Catalog) {
+		err = shard.Inspect(ctx, func(c *catalog.Reader) {
 			seen := 0
 			more = false
 			for t := range c.RetainingAfter(after) {

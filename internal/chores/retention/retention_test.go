@@ -26,10 +26,10 @@ func (*fakeShard) Leads() bool { return true }
 
 func (s *fakeShard) SetStalled(tables uint64) { s.stalled = tables }
 
-func (s *fakeShard) Inspect(_ context.Context, f func(*catalog.Catalog)) error {
+func (s *fakeShard) Inspect(_ context.Context, f func(*catalog.Reader)) error {
 	s.Lock()
 	defer s.Unlock()
-	f(s.catalog)
+	f(s.catalog.Reader())
 	return nil
 }
 
@@ -72,7 +72,7 @@ func TestCutoffsFollowTheClockButNotItsJumps(t *testing.T) {
 		if step.stalled && s.stalled != tables || !step.stalled && s.stalled != 0 {
 			t.Fatalf("at %v, %d tables are reported as stalled", step.clock, s.stalled)
 		}
-		for table := range s.catalog.TablesAfter(0) {
+		for table := range s.catalog.Reader().TablesAfter(0) {
 			if got := table.Retention().GetCutoff(); got != Cutoff(&tampv1.Retention{Seconds: seconds}, start.Add(step.moved)) || (err != nil) != step.stalled {
 				t.Fatalf("at %v, table %d has moved by %d s, with %v", step.clock, table.ID(), got-Cutoff(&tampv1.Retention{Seconds: seconds}, start), err)
 			}
@@ -104,7 +104,7 @@ func TestAPeriodCountsFromAWindowsEnd(t *testing.T) {
 func TestNothingExpiresAfterALossOfHistoryUntilRetentionIsSetAgain(t *testing.T) {
 	s := &fakeShard{catalog: catalog.New(0, 1, nil)}
 	s.apply(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: "t", Format: "f"}}}})
-	table := s.catalog.Table("t")
+	table := s.catalog.Reader().Table("t")
 	retain := func() {
 		request := &tampv1.AlterTableRequest{Table: "t", Id: uint64(table.ID()), Revision: table.Info().GetRevision(), Retention: At(&tampv1.Retention{Seconds: 100}, start)}
 		if err := s.Alter(t.Context(), request); err != nil {

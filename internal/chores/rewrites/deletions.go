@@ -66,7 +66,7 @@ func (l *laps) note(now time.Time, read int, more bool) {
 
 func (d *deleter) step(ctx context.Context) (time.Duration, error) {
 	var ids []catalog.TableID
-	err := d.shard.Inspect(ctx, func(c *catalog.Catalog) {
+	err := d.shard.Inspect(ctx, func(c *catalog.Reader) {
 		if c.RefuseWrite() == nil {
 			ids = c.DeletingTables()
 		}
@@ -100,7 +100,7 @@ func (d *deleter) turn(ctx context.Context, id catalog.TableID, t *table) error 
 	var image *coretable.Image
 	var room int
 	var quarantines map[catalog.Position]catalog.JobID
-	err := d.shard.Inspect(ctx, func(c *catalog.Catalog) {
+	err := d.shard.Inspect(ctx, func(c *catalog.Reader) {
 		if of := c.TableByID(id); of != nil {
 			image, room, quarantines = of.Image(), of.RoomForRewrites(), of.Quarantines()
 		}

@@ -86,7 +86,7 @@ func DownsamplingStalled(d *tampv1.Downsampling, now time.Time) bool {
 func (d *downsampler) step(ctx context.Context) (time.Duration, error) {
 	var seen []glance
 	after, last := d.after, catalog.TableID(0)
-	if err := d.shard.Inspect(ctx, func(c *catalog.Catalog) { seen, last = glanceAfter(c, after) }); err != nil {
+	if err := d.shard.Inspect(ctx, func(c *catalog.Reader) { seen, last = glanceAfter(c, after) }); err != nil {
 		return downsamplingRest, err
 	}
 	var now time.Time
@@ -130,7 +130,7 @@ func (d *downsampler) moveOn(last catalog.TableID) (rest time.Duration) {
 }
 
 // glanceAfter returns the next tables that are being downsampled, and the last that it looked at, or 0 at the end.
-func glanceAfter(c *catalog.Catalog, after catalog.TableID) (seen []glance, last catalog.TableID) {
+func glanceAfter(c *catalog.Reader, after catalog.TableID) (seen []glance, last catalog.TableID) {
 	if c.RefuseWrite() != nil {
 		return nil, 0
 	}
@@ -173,7 +173,7 @@ func (d *downsampler) turn(ctx context.Context, g glance, t *ageing, now time.Ti
 	}
 	var image *coretable.Image
 	var room int
-	err := d.shard.Inspect(ctx, func(c *catalog.Catalog) {
+	err := d.shard.Inspect(ctx, func(c *catalog.Reader) {
 		if of := c.TableByID(g.id); of != nil && isSameRule(g.rule, of.Spec().GetDownsampling()) {
 			image, room = of.Image(), of.RoomForRewrites()
 		}

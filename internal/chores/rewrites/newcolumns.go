@@ -41,7 +41,7 @@ type widening struct {
 func (w *widener) step(ctx context.Context) (time.Duration, error) {
 	var ids []catalog.TableID
 	after := w.after
-	err := w.shard.Inspect(ctx, func(c *catalog.Catalog) {
+	err := w.shard.Inspect(ctx, func(c *catalog.Reader) {
 		for t := range c.AddingColumnsAfter(after) {
 			if c.RefuseWrite() != nil || len(ids) == turnsPerStep {
 				return
@@ -80,7 +80,7 @@ func (w *widener) turn(ctx context.Context, id catalog.TableID, t *widening) err
 	var image *coretable.Image
 	var before uint64
 	var room int
-	err := w.shard.Inspect(ctx, func(c *catalog.Catalog) {
+	err := w.shard.Inspect(ctx, func(c *catalog.Reader) {
 		// Deletions get the other half.
 		if of := c.TableByID(id); of != nil && of.RoomForRewrites() > coretable.MaxOpenRewrites/2 {
 			image, before, room = of.Image(), of.AddColumnsBefore(), of.RoomForRewrites()-coretable.MaxOpenRewrites/2

@@ -36,7 +36,7 @@ func startUpTo(ctx context.Context, shard Shard, id uint32, table catalog.TableI
 	if len(starts) == 0 {
 		return nil
 	}
-	err := shard.Inspect(ctx, func(c *catalog.Catalog) {
+	err := shard.Inspect(ctx, func(c *catalog.Reader) {
 		t := c.TableByID(table)
 		isPast := t == nil || rule != nil && !isSameRule(rule, t.Spec().GetDownsampling())
 		starts = slices.DeleteFunc(starts, func(s *wire.RewriteStart) bool { return isPast || !t.MayStart(s) })

@@ -85,7 +85,7 @@ func (u *unpacker) step(ctx context.Context) (time.Duration, error) {
 	var ageMs int64
 	var addsColumns bool
 	after, last := u.after, catalog.TableID(0)
-	if err := u.shard.Inspect(ctx, func(c *catalog.Catalog) {
+	if err := u.shard.Inspect(ctx, func(c *catalog.Reader) {
 		seen, last = packGlancesAfter(c, after)
 		ageMs, addsColumns = c.AgeMs(), c.AddsColumns()
 	}); err != nil {
@@ -126,7 +126,7 @@ func (u *unpacker) step(ctx context.Context) (time.Duration, error) {
 }
 
 // packGlancesAfter returns the next tables that have packs, and the last that it looked at, or 0 at the end.
-func packGlancesAfter(c *catalog.Catalog, after catalog.TableID) (seen []packGlance, last catalog.TableID) {
+func packGlancesAfter(c *catalog.Reader, after catalog.TableID) (seen []packGlance, last catalog.TableID) {
 	if c.RefuseWrite() != nil {
 		return nil, 0
 	}
@@ -153,7 +153,7 @@ func (t *packing) isDue(g packGlance, now time.Time) bool {
 func (u *unpacker) turn(ctx context.Context, g packGlance, t *packing, ageMs int64) error {
 	var image *coretable.Image
 	var room int
-	err := u.shard.Inspect(ctx, func(c *catalog.Catalog) {
+	err := u.shard.Inspect(ctx, func(c *catalog.Reader) {
 		if of := c.TableByID(g.id); of != nil {
 			g, image, room = packGlanceAt(of), of.Image(), of.RoomForRewrites()
 		}

@@ -64,7 +64,7 @@ func (s *Shipper) planUpload(ctx context.Context, at site, d *draft) error {
 // withoutBackedUp leaves out the pieces that a backup may need, so that one which rots cannot spoil the later backups too.
 func (s *Shipper) withoutBackedUp(ctx context.Context, pieces []*wire.Piece) ([]*wire.Piece, error) {
 	var holds []*wire.BackupHold
-	if err := s.shard.Inspect(ctx, func(c *catalog.Catalog) { holds = c.Backups().GetHolds() }); err != nil {
+	if err := s.shard.Inspect(ctx, func(c *catalog.Reader) { holds = c.Backups().GetHolds() }); err != nil {
 		return nil, err
 	}
 	latest := ""

@@ -53,7 +53,7 @@ func guess(now time.Time) int64 { return min(0, -now.UnixMilli()) }
 // keepClock has the replica date its entries, from the first that it makes as a leader. Below level 4 it may log no guess, so it asks the store beforehand.
 func (s *Shipper) keepClock(ctx context.Context) (time.Duration, error) {
 	var level uint32
-	err := cmp.Or(s.lendClock(ctx), s.shard.Inspect(ctx, func(c *catalog.Catalog) { level = c.Level() }))
+	err := cmp.Or(s.lendClock(ctx), s.shard.Inspect(ctx, func(c *catalog.Reader) { level = c.Level() }))
 	if err != nil || level >= wire.Level4 {
 		return setClockEvery, err
 	}
@@ -68,7 +68,7 @@ func (s *Shipper) keepClock(ctx context.Context) (time.Duration, error) {
 }
 
 func (s *Shipper) lendClock(ctx context.Context) error {
-	return s.shard.Outbox(ctx, func(_ *catalog.Catalog, o *outbox.Outbox) { o.StoreClock = s.entryTimeMs })
+	return s.shard.Outbox(ctx, func(_ *catalog.Reader, o *outbox.Outbox) { o.StoreClock = s.entryTimeMs })
 }
 
 func (s *Shipper) setClock(ctx context.Context, v view, at site) error {

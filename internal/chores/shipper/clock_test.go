@@ -31,7 +31,7 @@ func dateACommit(c onebox.Table) (files [2]uint64) {
 		if err != nil {
 			c.T.Fatal(err)
 		}
-		files[i] = then.Table(c.Name).Info().GetFiles()
+		files[i] = then.Reader().Table(c.Name).Info().GetFiles()
 	}
 	return files
 }
@@ -96,7 +96,7 @@ func wantNoLaterCommit(c onebox.Table) {
 	c.Ingest(1)
 	time.Sleep(15 * time.Second)
 	then, err := folderOf(c).LoadAt(c.T.Context(), before.UnixMilli(), "")
-	if err != nil || then.Table(c.Name).Info().GetFiles() != 0 {
+	if err != nil || then.Reader().Table(c.Name).Info().GetFiles() != 0 {
 		c.T.Errorf("the state from before a commit has it, or fails with %v", err)
 	}
 }

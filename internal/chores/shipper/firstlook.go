@@ -35,14 +35,14 @@ func (l *firstLooker) step(ctx context.Context) (time.Duration, error) {
 
 func (l *firstLooker) lookIfDue(ctx context.Context) error {
 	if !l.served {
-		if err := l.shard.Read(ctx, func(c *catalog.Catalog) { l.served = c.RefuseBeforeFirstLook() == nil }); err != nil {
+		if err := l.shard.Read(ctx, func(c *catalog.Reader) { l.served = c.RefuseBeforeFirstLook() == nil }); err != nil {
 			l.rest = 0 // It costs the store nothing.
 			return err
 		}
 	}
 	var epoch uint64
 	var due bool
-	err := l.shard.Inspect(ctx, func(c *catalog.Catalog) {
+	err := l.shard.Inspect(ctx, func(c *catalog.Reader) {
 		// Copies claim no turn, so only this tells them that their original has gone on.
 		again := c.Chain().Phase() == chainstate.Copy && l.since(l.lookedAt) >= beat
 		epoch = c.UnprovenEpoch()
@@ -74,7 +74,7 @@ func (l *firstLooker) findNoRival(ctx context.Context) error {
 		return err
 	}
 	// A name is logged before it is written, so a read that follows the listing knows all its own.
-	if err := l.shard.Read(ctx, func(*catalog.Catalog) {}); err != nil {
+	if err := l.shard.Read(ctx, func(*catalog.Reader) {}); err != nil {
 		return err
 	}
 	switch v, err := l.view(ctx); {

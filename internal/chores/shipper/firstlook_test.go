@@ -23,7 +23,7 @@ func wantNoService(c onebox.Table, during time.Duration) {
 		}
 		for _, member := range c.Genesis.GetMembers() {
 			c.On(member.GetId(), c.Shard, func(s *shard.Shard) {
-				if state := s.Readable(); state.RefuseRead() == nil && state.RefuseIfStale() == nil {
+				if state := s.Readable(); state.Reader().RefuseRead() == nil && state.Reader().RefuseIfStale() == nil {
 					c.T.Errorf("member %d would list the table", member.GetId())
 				}
 			})

@@ -5,9 +5,11 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
 	"github.com/quarrystone/tamp/internal/proof/known"
 )
@@ -63,6 +65,57 @@ func TestKnownBugAfterAColdStartAVerySlowStoreHasACommitLate(t *testing.T) {
 		if chainOf(c).GetSettledLink() == settled {
 			wrong = errors.New("no link has followed the commit")
 		}
+		known.Bug(c.T, wrong)
+	})
+}
+
+// See journal/a-tail-through-workers.md.
+func TestKnownBugCommitsWhileOnlyWorkersReachTheStoreAreLostWithEveryDisk(t *testing.T) {
+	var first atomic.Pointer[onebox.Cluster]
+	inCluster(t, withAWorker(threeMembers, &first), func(c onebox.Table) {
+		first.Store(c.Cluster)
+		c.Ingest(1)
+		time.Sleep(aWhile)
+		c.CutOff(true)
+		time.Sleep(2 * storeLease)
+		upload := c.Ingest(1)[0]
+		time.Sleep(2 * storeLease)
+		if chain := chainOf(c); !chain.Late || chain.UnsettledMs < uint64(2*storeLease.Milliseconds()) {
+			c.T.Errorf("status does not say that the commit is unsaved: %v", chain)
+		}
+		c.Stop()
+
+		restored, await := beginRestore(c)
+		await()
+		time.Sleep(2 * storeLease)
+		restored.WantFiles(kept, upload)
+		toSalvage := 0
+		restored.Look(c.Shard, func(state *catalog.Reader) { toSalvage = len(maps.Collect(state.LostUploads())) })
+		var wrong error
+		if restored.Info().GetFiles() < 2 && toSalvage == 0 {
+			wrong = errors.New("a commit that was acknowledged a minute before the loss is in no table, and no salvage knows of it")
+		}
+		known.Bug(c.T, wrong)
+	})
+}
+
+// A worker's look returns only names, so the members cannot see that this object is no link.
+func TestKnownBugAStrayWithALinksNameEndsTheLeaseWhileOnlyWorkersReachTheStore(t *testing.T) {
+	var first atomic.Pointer[onebox.Cluster]
+	inCluster(t, withAWorker(threeMembers, &first), func(c onebox.Table) {
+		first.Store(c.Cluster)
+		time.Sleep(aWhile)
+		c.CutOff(true)
+		wantService(c, 2*storeLease)
+		stray := folderOf(c).Prefix() + "0000000000000fff-0000000000000001-00000001"
+		c.Store.Edit(func(d onebox.Disk) { d[stray] = []byte("not a link") })
+		var wrong error
+		if servesFor(c) < time.Minute {
+			wrong = errors.New("the cluster has stopped serving: " + chainOf(c).GetNoStoreLease())
+		}
+		c.CutOff(false)
+		time.Sleep(storeLease)
+		wantService(c, 2*storeLease)
 		known.Bug(c.T, wrong)
 	})
 }

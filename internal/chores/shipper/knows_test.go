@@ -252,7 +252,7 @@ func TestTheCopyThatStayedInTheOldStoreIsToldOfTheMoveUntilTheNoteIsDeleted(t *t
 		wantLeftFor(image, "")
 		c.Store.Before(nil)
 		var movedTo string
-		c.Look(0, func(state *catalog.Catalog) { movedTo = state.ChainStore().GetEndpoint() })
+		c.Look(0, func(state *catalog.Reader) { movedTo = state.ChainStore().GetEndpoint() })
 		wantLeftFor(image, movedTo)
 		notes := slices.DeleteFunc(c.Store.Paths(""), func(path string) bool { return !strings.Contains(path, "/left/") })
 		// So the mover finds it if it comes back.

@@ -14,14 +14,14 @@ import (
 // may have taken the store meanwhile. If the store is down, commits go on.
 func (l *firstLooker) lookAfterLapse(ctx context.Context) (time.Duration, error) {
 	var lapse uint64
-	if err := l.shard.Outbox(ctx, func(_ *catalog.Catalog, o *outbox.Outbox) { lapse = o.Lapse }); err != nil || lapse == 0 {
+	if err := l.shard.Outbox(ctx, func(_ *catalog.Reader, o *outbox.Outbox) { lapse = o.Lapse }); err != nil || lapse == 0 {
 		return poll, err
 	}
 	err := l.findNoSuccessor(hedge.WithLimit(ctx, requestPatience))
 	if _, waits := errors.AsType[waiting](err); waits {
 		return askEvery, nil
 	}
-	return poll, l.shard.Outbox(ctx, func(_ *catalog.Catalog, o *outbox.Outbox) { o.LookedAfter = lapse })
+	return poll, l.shard.Outbox(ctx, func(_ *catalog.Reader, o *outbox.Outbox) { o.LookedAfter = lapse })
 }
 
 // findNoSuccessor gives a waiting if it has found another history.

@@ -37,7 +37,7 @@ func TestAClusterThatWasPausedThroughARestoreAnswersNothingOnceItResumes(t *test
 				var listed atomic.Bool
 				for range 10 {
 					eachMember(c, func(member uint64) {
-						go c.ReadOn(member, c.Shard, func(state *catalog.Catalog) { listed.CompareAndSwap(false, state.RefuseRead() == nil) })
+						go c.ReadOn(member, c.Shard, func(state *catalog.Reader) { listed.CompareAndSwap(false, state.RefuseRead() == nil) })
 					})
 					if acknowledges(c, upload) {
 						c.T.Error("it acknowledged a commit")

@@ -50,7 +50,7 @@ func (s *Shipper) cut(ctx context.Context, v view, at site) error {
 	checkpoint := t.needsCheckpoint || s.checkpointIsDue(t) || s.purgeWantsCheckpoint(v.purges)
 	// Freezing is brief if nearly all tables are prepared.
 	for prepared := false; !prepared; {
-		err := s.shard.Outbox(ctx, func(c *catalog.Catalog, o *outbox.Outbox) {
+		err := s.shard.Outbox(ctx, func(c *catalog.Reader, o *outbox.Outbox) {
 			if !o.HasLogAfter(string(d.parent.Name)) {
 				d.parent, checkpoint = chain.Link{}, true
 			}
@@ -92,7 +92,7 @@ func (s *Shipper) fill(ctx context.Context, d *draft, t *turn) error {
 		d.header.Whereabouts = &wire.Whereabouts{Cluster: s.genesis.GetClusterId(), Addresses: s.cfg.Addresses()}
 	}
 	whole := false
-	err := s.shard.Outbox(ctx, func(c *catalog.Catalog, o *outbox.Outbox) {
+	err := s.shard.Outbox(ctx, func(c *catalog.Reader, o *outbox.Outbox) {
 		if d.state = o.TakeState(string(d.name)); d.parent.Name != "" {
 			d.entries, whole = o.Log(string(d.parent.Name), string(d.name))
 		}
@@ -112,7 +112,7 @@ func (s *Shipper) fill(ctx context.Context, d *draft, t *turn) error {
 }
 
 // header adds what a link says of the phase. That is the one at the cut, since any change of it ends the tenure.
-func (*Shipper) header(c *catalog.Catalog, h *wire.LinkHeader) {
+func (*Shipper) header(c *catalog.Reader, h *wire.LinkHeader) {
 	h.BeatMs = min(c.Settings().GetShipEveryMs(), uint64(beat.Milliseconds()))
 	if c.Chain().GetStage() == chainstate.Sealed {
 		h.SealedFor = c.Settings().GetStore()

@@ -17,8 +17,8 @@ import (
 
 type openShard struct{ Shard }
 
-func (openShard) Outbox(_ context.Context, see func(*catalog.Catalog, *outbox.Outbox)) error {
-	see(catalog.New(0, 1, nil), &outbox.Outbox{})
+func (openShard) Outbox(_ context.Context, see func(*catalog.Reader, *outbox.Outbox)) error {
+	see(catalog.New(0, 1, nil).Reader(), &outbox.Outbox{})
 	return nil
 }
 

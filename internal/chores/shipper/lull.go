@@ -29,11 +29,11 @@ func (s *Shipper) tellOfLull(ctx context.Context) (time.Duration, error) {
 
 func (s *Shipper) findLull(ctx context.Context) (lull *wire.Lull) {
 	nowMs := s.entryTimeMs()
-	if nowMs <= 0 || s.shard.Read(ctx, func(*catalog.Catalog) {}) != nil {
+	if nowMs <= 0 || s.shard.Read(ctx, func(*catalog.Reader) {}) != nil {
 		return nil
 	}
 	t := s.turn.Load()
-	err := s.shard.Outbox(ctx, func(c *catalog.Catalog, o *outbox.Outbox) {
+	err := s.shard.Outbox(ctx, func(c *catalog.Reader, o *outbox.Outbox) {
 		// The outbox may know nothing of the changes before its own turn's first link.
 		if t != nil && t.settled > 0 && t.term == o.Term && t.tenure == c.Chain().GetTenure() && !o.Unsettled() {
 			lull = &wire.Lull{Shard: s.id, Link: c.Chain().GetSettledName(), UntilMs: nowMs}

@@ -77,7 +77,7 @@ func TestACopyOfADamagedReplicaDoesNotOutvoteTheSoundOne(t *testing.T) {
 		replaceByCopy(c, copier)
 		time.Sleep(time.Minute)
 		c.On(copier, 0, func(s *shard.Shard) {
-			if !s.Replica().Copied() || s.Catalog().Table("t") != nil {
+			if !s.Replica().Copied() || s.Catalog().Reader().Table("t") != nil {
 				t.Error("the test has not copied the damaged state")
 			}
 		})
@@ -134,7 +134,7 @@ func TestCopiesAreProvedByTheChainAndThenVote(t *testing.T) {
 		if replays := replaysAmong(c.Store.Requests()); replays != 1 {
 			t.Errorf("the chain was replayed %d times", replays)
 		}
-		c.Look(0, func(state *catalog.Catalog) {
+		c.Look(0, func(state *catalog.Reader) {
 			if chain := state.Chain(); !chain.IsAgreed(chain.GetNamed() - 1) {
 				t.Errorf("the shard says %v", chain)
 			}

@@ -17,7 +17,7 @@ func TestAReplicaThatDiffersAndMustLeadIsRebuiltFromTheChain(t *testing.T) {
 
 		var served bool
 		c.On(behind, 0, func(s *shard.Shard) {
-			s.Read(0, func(state *catalog.Catalog, err error) {
+			s.Read(0, func(state *catalog.Reader, err error) {
 				served = err == nil && state.Table(c.Name) != nil && int(state.Table(c.Name).Files()) == len(files)
 			})
 		})

@@ -13,7 +13,7 @@ type purgeView struct {
 	cleanFrom string
 }
 
-func viewPurges(c *catalog.Catalog) purgeView {
+func viewPurges(c *catalog.Reader) purgeView {
 	if c.Purges().GetBegun() == 0 {
 		return purgeView{}
 	}

@@ -48,7 +48,7 @@ func (r *referee) step(ctx context.Context) (time.Duration, error) {
 	found := outbox.Referee{Link: t.count, Replayed: err == nil}
 	switch {
 	case err == nil:
-		found.Digest = state.Digest()
+		found.Digest = state.Storage().Digest()
 	case !errors.Is(err, chain.ErrBroken):
 		return 0, err
 	default:
@@ -59,7 +59,7 @@ func (r *referee) step(ctx context.Context) (time.Duration, error) {
 }
 
 func (s *Shipper) tell(ctx context.Context, tenure uint64, found outbox.Referee) error {
-	return s.shard.Outbox(ctx, func(c *catalog.Catalog, o *outbox.Outbox) {
+	return s.shard.Outbox(ctx, func(c *catalog.Reader, o *outbox.Outbox) {
 		if c.Chain().GetTenure() == tenure {
 			o.Referee = found
 		}

@@ -14,7 +14,7 @@ func TestAJobsRepeatedResultWaitsForNoIngestsLink(t *testing.T) {
 	inCluster(t, onebox.Options{}, func(c onebox.Table) {
 		c.Ingest(2)
 		job := &tampv1.Job{}
-		c.Look(c.Shard, func(state *catalog.Catalog) {
+		c.Look(c.Shard, func(state *catalog.Reader) {
 			listing.Runs(state.Table(c.Name).Image(), &tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool { job.Inputs = append(job.Inputs, run); return true })
 		})
 		var result wire.Result

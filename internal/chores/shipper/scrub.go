@@ -118,7 +118,7 @@ func (r *scrubber) read(ctx context.Context, v view, o chain.Object) error {
 // mend is for the backups that share the object. The chain goes on from a new checkpoint in any case.
 func (s *Shipper) mend(ctx context.Context, at site, o chain.Object) error {
 	var segments *segment.Set
-	if err := s.shard.Inspect(ctx, func(c *catalog.Catalog) { segments = c.Pager().Writer().Set() }); err != nil {
+	if err := s.shard.Inspect(ctx, func(c *catalog.Reader) { segments = c.Pager().Writer().Set() }); err != nil {
 		return err
 	}
 	mended, err := at.Mend(ctx, o, segments)

@@ -69,7 +69,7 @@ func (r *tagScrubber) isDue(v view) bool {
 // findPaths lists the store only if there is a new tag.
 func (r *tagScrubber) findPaths(ctx context.Context, at site, t *turn) error {
 	var holds []*wire.BackupHold
-	if err := r.shard.Inspect(ctx, func(c *catalog.Catalog) { holds = c.Backups().GetHolds() }); err != nil {
+	if err := r.shard.Inspect(ctx, func(c *catalog.Reader) { holds = c.Backups().GetHolds() }); err != nil {
 		return err
 	}
 	paths := map[string]chain.Path{}

@@ -46,7 +46,7 @@ func restorable(c onebox.Table) (paths []string) {
 	if err != nil || state == nil {
 		c.T.Fatalf("the chain has no head: %v", err)
 	}
-	if table := state.Table(c.Name); table != nil {
+	if table := state.Reader().Table(c.Name); table != nil {
 		for f := range listing.Files(table.Image()) {
 			paths = append(paths, f.Path)
 		}

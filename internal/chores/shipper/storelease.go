@@ -64,7 +64,7 @@ type renewer struct {
 
 func (r *renewer) step(ctx context.Context) (time.Duration, error) {
 	// A replica that has just started may be far behind, and so name a store that its shard has since left.
-	if r.caughtUp = r.caughtUp || r.shard.Read(ctx, func(*catalog.Catalog) {}) == nil; !r.caughtUp {
+	if r.caughtUp = r.caughtUp || r.shard.Read(ctx, func(*catalog.Reader) {}) == nil; !r.caughtUp {
 		return poll / 2, nil
 	}
 	v, err := r.view(ctx)
@@ -115,7 +115,7 @@ func (r *renewer) useSighting(ctx context.Context, v view, at chain.Folder, leng
 		isStrange := func(link chain.Name) bool { return !v.Owns(string(link)) }
 		r.doubts, r.unanswered = r.doubts || !s.own || slices.ContainsFunc(at.NoticesIn(s.notices), isStrange), false
 	}
-	err = r.withLease(ctx, func(c *catalog.Catalog, lease *outbox.StoreLease) {
+	err = r.withLease(ctx, func(c *catalog.Reader, lease *outbox.StoreLease) {
 		switch {
 		case isNew && s.failure != nil:
 			lease.Trouble = s.failure.Error()
@@ -131,8 +131,8 @@ func (s *sighting) isOf(v view, at chain.Folder) bool {
 	return s != nil && s.endpoint == v.store.GetEndpoint() && s.chain == at.ID
 }
 
-func (r *renewer) withLease(ctx context.Context, f func(*catalog.Catalog, *outbox.StoreLease)) error {
-	return r.shard.Outbox(ctx, func(c *catalog.Catalog, o *outbox.Outbox) {
+func (r *renewer) withLease(ctx context.Context, f func(*catalog.Reader, *outbox.StoreLease)) error {
+	return r.shard.Outbox(ctx, func(c *catalog.Reader, o *outbox.Outbox) {
 		o.Lease.Clock = r.cfg.Lookout.Clock
 		f(c, &o.Lease)
 	})
@@ -179,7 +179,7 @@ func (r *renewer) conclude(ctx context.Context, v view, began outbox.Instant, fi
 	default:
 		r.rest = poll
 	}
-	_ = r.withLease(ctx, func(_ *catalog.Catalog, lease *outbox.StoreLease) { // A replica that has gone needs no lease.
+	_ = r.withLease(ctx, func(_ *catalog.Reader, lease *outbox.StoreLease) { // A replica that has gone needs no lease.
 		switch {
 		case finding == nil:
 			lease.Renew(v.store.GetEndpoint(), began)
@@ -233,7 +233,7 @@ func (r *renewer) judge(ctx context.Context, before view, last chain.Name, reach
 	v, err := r.view(ctx)
 	if err == nil && last != "" && !v.Owns(string(last)) {
 		// This replica may be behind. A name is logged before it is written, so a read that follows the listing knows all its own.
-		if err = r.shard.Read(ctx, func(*catalog.Catalog) {}); err == nil {
+		if err = r.shard.Read(ctx, func(*catalog.Reader) {}); err == nil {
 			v, err = r.view(ctx)
 		}
 	}

@@ -25,7 +25,7 @@ func lists(c onebox.Table) (would bool) {
 	eachMember(c, func(member uint64) {
 		c.On(member, c.Shard, func(s *shard.Shard) {
 			state := s.Readable()
-			would = would || state.RefuseRead() == nil && state.RefuseIfStale() == nil
+			would = would || state.Reader().RefuseRead() == nil && state.Reader().RefuseIfStale() == nil
 		})
 	})
 	return would
@@ -45,7 +45,7 @@ func wantService(c onebox.Table, during time.Duration) {
 	for end := time.Now().Add(during); time.Now().Before(end); time.Sleep(250 * time.Millisecond) {
 		eachMember(c, func(member uint64) {
 			c.On(member, c.Shard, func(s *shard.Shard) {
-				if refusal := s.Readable().RefuseIfStale(); refusal != nil {
+				if refusal := s.Readable().Reader().RefuseIfStale(); refusal != nil {
 					c.T.Fatalf("member %d refuses a listing: %v", member, refusal)
 				}
 			})

@@ -157,7 +157,7 @@ func TestABackupsLinksStayUntilItsDeletionIsSettled(t *testing.T) {
 			c.T.Fatal(err)
 		}
 		var link string
-		c.Look(c.Shard, func(state *catalog.Catalog) { link = folderOf(c).Prefix() + chain.TagsOf(state)[0].Link })
+		c.Look(c.Shard, func(state *catalog.Reader) { link = folderOf(c).Prefix() + chain.TagsOf(state)[0].Link })
 		time.Sleep(aWhile)
 		// Just after a link, so that the trimmer has its turn before the next one.
 		for last := chainOf(c).SettledLink; chainOf(c).SettledLink == last; {

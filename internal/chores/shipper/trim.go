@@ -36,7 +36,7 @@ func (r *trimmer) step(ctx context.Context) (time.Duration, error) {
 	}
 	keep := chain.Keep{Settled: t.mine, Latest: t.path.Checkpoint}
 	var delay time.Duration
-	take := func(c *catalog.Catalog) { keep.Tags, delay = chain.TagsOf(c), c.DeleteDelay() }
+	take := func(c *catalog.Reader) { keep.Tags, delay = chain.TagsOf(c), c.DeleteDelay() }
 	if err := r.shard.Inspect(ctx, take); err != nil {
 		return 0, err
 	}

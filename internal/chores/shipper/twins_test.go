@@ -44,7 +44,7 @@ func TestACopyOfARunningClusterLosesAndHarmsNothing(t *testing.T) {
 		}
 		create := &wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: "t", Format: "f"}}}}
 		refusals := []*wire.Outcome{copied.Ask(create)}
-		copied.Look(copied.Shard, func(state *catalog.Catalog) { refusals = append(refusals, state.RefuseRead()) })
+		copied.Look(copied.Shard, func(state *catalog.Reader) { refusals = append(refusals, state.RefuseRead()) })
 		for _, outcome := range refusals {
 			if !strings.Contains(outcome.GetRefusal().GetReason(), "tamp recover") {
 				t.Errorf("the copy answered %v", outcome)
@@ -447,7 +447,7 @@ func TestAnUploadForATableOfAnImageIsCountedAndRemovedWithTheEarlierOnes(t *test
 func TestNoReplicaTellsASequenceJustBeforeTheEpochBegins(t *testing.T) {
 	inCluster(t, threeMembers, func(c onebox.Table) {
 		tells := func(member uint64) (told bool) {
-			c.On(member, 0, func(s *shard.Shard) { told = s.Readable().MayTellSequences() })
+			c.On(member, 0, func(s *shard.Shard) { told = s.Readable().Reader().MayTellSequences() })
 			return told
 		}
 		c.Store.Before(down)

@@ -29,7 +29,7 @@ func TestGivingUpCommitsKeepsTheRevocationsAndExportsThatCanStillBeRead(t *testi
 		if !e.Table(exported.Name).Info().GetExported() {
 			e.T.Error("the export is undone")
 		}
-		e.Look(0, func(c *catalog.Catalog) {
+		e.Look(0, func(c *catalog.Reader) {
 			if list := c.Credentials().GetCredentials(); len(list) != 1 || !list[0].Revoked {
 				e.T.Errorf("the credentials are %v", list)
 			}

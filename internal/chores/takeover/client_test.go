@@ -37,7 +37,7 @@ func (l ledger) without(table string) ledger {
 func (l ledger) equals(other ledger) bool { return maps.EqualFunc(l, other, slices.Equal) }
 
 func (e *estate) store() (store *onebox.Store, settings *tampv1.Settings) {
-	e.Look(0, func(c *catalog.Catalog) { settings = c.Settings() })
+	e.Look(0, func(c *catalog.Reader) { settings = c.Settings() })
 	store, err := e.Open(settings.GetStore())
 	must(e.T, err)
 	return store, settings
@@ -59,7 +59,7 @@ func (e *estate) read() ledger {
 	store, _ := e.store()
 	objects, got := store.Copy(), ledger{}
 	for shard := range uint32(estateShards) {
-		e.ReadOn(e.Leader(shard), shard, func(c *catalog.Catalog) {
+		e.ReadOn(e.Leader(shard), shard, func(c *catalog.Reader) {
 			if refusal := c.RefuseRead(); refusal != nil {
 				e.T.Errorf("shard %d refuses: %v", shard, refusal)
 			}

@@ -65,7 +65,7 @@ func (o Operator) CheckClone(ctx context.Context, req *tampv1.CheckCloneRequest)
 	}
 	first, err := vault.Load(ctx, in, catalog.ClusterShard)
 	if err == nil {
-		err = first.CheckClonesRoot(own.Root)
+		err = first.Reader().CheckClonesRoot(own.Root)
 	}
 	if err == nil && !req.GetAllowMissing() {
 		err = lackOf(ctx, vault, in)
@@ -77,7 +77,7 @@ func (o Operator) CheckClone(ctx context.Context, req *tampv1.CheckCloneRequest)
 		return nil, refusef("cannot clone %s: %v", in.ID, err)
 	}
 	return &tampv1.ClonePlan{
-		Settings: clonesSettings(first.Settings(), req.GetSettings()), Shards: in.Shards, Marks: in.Chain == 0,
+		Settings: clonesSettings(first.Reader().Settings(), req.GetSettings()), Shards: in.Shards, Marks: in.Chain == 0,
 		Parent: &tampv1.Parent{Root: req.GetParent().GetRoot(), Backup: in.ID.String()},
 	}, nil
 }
@@ -92,7 +92,7 @@ func refuseTables(ctx context.Context, vault *backup.Vault, in backup.Info, expo
 		if err != nil {
 			return err
 		}
-		for t := range state.TablesAfter(0) {
+		for t := range state.Reader().TablesAfter(0) {
 			if !t.Dropped() && slices.Contains(exported, uint64(t.ID())) {
 				return fmt.Errorf("the parent has exported and dropped table %q, so an importer may delete its files under the clone. "+
 					"Clone a later backup, or if the clone can do without that table, add --allow-missing", t.Spec().GetName())
@@ -119,6 +119,7 @@ func clonesSettings(parents, given *tampv1.Settings) *tampv1.Settings {
 	}
 	proto.Merge(settings, given)
 	settings.Revision, settings.StoreFence, settings.StoreMove, settings.BalancerPaused = 0, 0, nil, nil
+	settings.Templates = rules.WithTemplatesPaused(parents.GetTemplates())
 	return settings
 }
 
@@ -153,8 +154,8 @@ func (p *plan) clone(ctx context.Context, s *shardPlan, head *catalog.Catalog) (
 		state, err = vault.Load(ctx, p.backup, s.shard)
 	}
 	if err == nil {
-		s.report.Undone = state.UndoneByGoingBack(present)
-		state, err = state.Clone(p.Genesis)
+		s.report.Undone = state.Reader().UndoneByGoingBack(present)
+		state, err = state.Offline().Clone(p.Genesis)
 	}
 	if err != nil {
 		return nil, refusef("cannot clone shard %d of %s: %v", s.shard, p.backup.ID, err)

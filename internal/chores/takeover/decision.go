@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -54,6 +55,7 @@ func (p *plan) decidedRecord() *wire.ClusterRecord {
 	store.Region = cmp.Or(store.Region, had.GetRegion())
 	// This ends any move that the store has heard of.
 	record.Settings.Store, record.Settings.Revision = store, max(record.Settings.Revision, p.announced)
+	record.Settings.Templates = rules.WithTemplatesPaused(record.Settings.Templates)
 	if !proto.Equal(record, newest) {
 		record.Version++
 	}
@@ -85,15 +87,15 @@ func (p *plan) decidedState(ctx context.Context, s *shardPlan, from source) (*ca
 		return p.stateFrom(ctx, s, from, 0)
 	case s.recovery.GetRestoring() && p.point.isPast():
 		parts, rewound = p.decideRewind(s.shard)
-	case from.state.HasFiles():
+	case from.state.Reader().HasFiles():
 		parts = 1
 	}
 	if rewound != nil && s.record.GetLevel() >= wire.Level4 {
-		from.state.SetRewound(rewound)
+		from.state.Offline().SetRewound(rewound)
 	}
-	from.state.HoldLent(p.decideLent(s.shard), len(p.summaries))
+	from.state.Offline().HoldLent(p.decideLent(s.shard), len(p.summaries))
 	if s.shard == catalog.BackupShard {
-		from.state.Disown(p.unheld)
+		from.state.Offline().Disown(p.unheld)
 	}
 	return p.stateFrom(ctx, s, from, parts)
 }
@@ -140,7 +142,7 @@ func (p *plan) stateFrom(ctx context.Context, s *shardPlan, from source, parts i
 		if from.location.SameObjects(p.target.location) {
 			link = string(from.head.Link.Name)
 		}
-		from.state.TagHead(link, parts)
+		from.state.Offline().TagHead(link, parts)
 	}
 	if s.recovery.GetRestoring() && (from.state != nil || s.chain.LastNamed() == "") {
 		return p.goBack(ctx, s, from.place, from.state)

@@ -88,7 +88,7 @@ func (e *estate) backUp() backup.ID {
 
 // backups returns the complete ones, oldest first.
 func (e *estate) backups() (holds []*wire.BackupHold) {
-	e.Look(catalog.BackupShard, func(c *catalog.Catalog) {
+	e.Look(catalog.BackupShard, func(c *catalog.Reader) {
 		holds = catalog.BackupsIn(c.Backups(), wire.BackupState_BACKUP_STATE_COMPLETE)
 	})
 	return holds
@@ -98,7 +98,7 @@ func (e *estate) backups() (holds []*wire.BackupHold) {
 func (e *estate) tables() map[string]string {
 	all := map[string]string{}
 	for shard := range uint32(estateShards) {
-		e.Look(shard, func(c *catalog.Catalog) {
+		e.Look(shard, func(c *catalog.Reader) {
 			live, _ := tablesOf(c)
 			for name, files := range live {
 				all[name] = fmt.Sprint(files, " after deletion ", c.Table(name).Info().GetLastDeletion())
@@ -119,7 +119,7 @@ func (e *estate) wantItsSettings() {
 	e.T.Helper()
 	want := estateSettings()
 	for shard := range uint32(estateShards) {
-		e.Look(shard, func(c *catalog.Catalog) {
+		e.Look(shard, func(c *catalog.Reader) {
 			if got := c.Settings(); got.GetDeleteDelayMs() != want.DeleteDelayMs || got.GetBackupsKept() != want.BackupsKept || got.GetStore().GetEncryptionKey() != want.Store.EncryptionKey {
 				e.T.Errorf("shard %d has the settings %v", shard, got)
 			}

@@ -32,7 +32,7 @@ func noteMissing(check *tampv1.StoreCheck, path string) {
 }
 
 // checkFiles looks in the target for every file that a state's tables and their backups need.
-func (p *plan) checkFiles(ctx context.Context, s *shardPlan, state *catalog.Catalog) (*tampv1.StoreCheck, error) {
+func (p *plan) checkFiles(ctx context.Context, s *shardPlan, state *catalog.Reader) (*tampv1.StoreCheck, error) {
 	images := state.Images()
 	check, roll, err := p.target.rollCall(ctx, nil, images)
 	if err != nil {
@@ -181,11 +181,11 @@ func (o Operator) addMissingOfFoundBackups(ctx context.Context, h *here, at plac
 		if err != nil {
 			return err
 		}
-		files, err := collector.RollCall(ctx, o.Env, at.store, state.LiveSizes)
+		files, err := collector.RollCall(ctx, o.Env, at.store, state.Reader().LiveSizes)
 		if err != nil {
 			return err
 		}
-		maps.Insert(missing, files.Unticked(state.LiveSizes))
+		maps.Insert(missing, files.Unticked(state.Reader().LiveSizes))
 	}
 	return nil
 }

@@ -49,7 +49,7 @@ func (p *plan) dateHeads() {
 }
 
 // validCredentials returns the names of those that are not revoked, if the shard is the one that decides them.
-func validCredentials(c *catalog.Catalog) (names []string) {
+func validCredentials(c *catalog.Reader) (names []string) {
 	for _, credential := range c.Credentials().GetCredentials() {
 		if !credential.Revoked && c.Shard() == catalog.CredentialShard {
 			names = append(names, credential.Name)

@@ -34,7 +34,7 @@ type holding struct {
 	credentials []string
 }
 
-func (h *holding) take(c *catalog.Catalog) {
+func (h *holding) take(c *catalog.Reader) {
 	h.here.take(c)
 	h.images, h.credentials = c.Images(), validCredentials(c)
 }
@@ -133,7 +133,7 @@ func (f *follower) next(ctx context.Context) (time.Duration, error) {
 	var givenUp *wire.GivenUpFiles
 	var lack *wire.BackupStep
 	var settledThrough uint64
-	err := f.shard.Inspect(ctx, func(c *catalog.Catalog) {
+	err := f.shard.Inspect(ctx, func(c *catalog.Reader) {
 		if c.GivenUpFiles() != nil && c.Chain().MayDelete() {
 			givenUp, lack, settledThrough = c.GivenUpFiles(), backup.Lack(c.Shard(), c.Tags()), catalog.SettledThrough(c.Backups())
 		}

@@ -229,7 +229,7 @@ func TestABackupIsDisownedIfAShardGoesOnFromBeforeItsPart(t *testing.T) {
 		// Nothing but the takeover may disown it, since shard 1 can trim at once.
 		o := e.Operator()
 		o.Cluster = afterTake{e, func() {
-			e.Look(catalog.BackupShard, func(c *catalog.Catalog) {
+			e.Look(catalog.BackupShard, func(c *catalog.Reader) {
 				if part := catalog.Register(c.Backups())[0].GetParts()[1]; part.GetLink() != "" {
 					e.T.Errorf("shard 0 goes on with the part %v, which shard 1 does not hold", part)
 				}

@@ -28,7 +28,7 @@ type here struct {
 	givenUp *wire.GivenUpFiles
 }
 
-func (h *here) take(c *catalog.Catalog) {
+func (h *here) take(c *catalog.Reader) {
 	*h = here{viewOf(c), c.Backups(), c.LostUploads(), c.GivenUpFiles()}
 }
 
@@ -48,7 +48,7 @@ type noter struct {
 
 func (n *noter) next(ctx context.Context) (time.Duration, error) {
 	var h here
-	err := n.shard.Outbox(ctx, func(c *catalog.Catalog, o *outbox.Outbox) {
+	err := n.shard.Outbox(ctx, func(c *catalog.Reader, o *outbox.Outbox) {
 		if h.take(c); o.ForkedIn != h.recovery.GetLeft().GetStore().GetEndpoint() {
 			o.ForkedIn = ""
 		}
@@ -93,7 +93,7 @@ func noteAndLook(ctx context.Context, old chain.Folder, link chain.Name, endpoin
 
 func (n *noter) warn(ctx context.Context, endpoint string, head chain.Link) error {
 	var known bool
-	err := n.shard.Outbox(ctx, func(_ *catalog.Catalog, o *outbox.Outbox) {
+	err := n.shard.Outbox(ctx, func(_ *catalog.Reader, o *outbox.Outbox) {
 		known, o.ForkedIn = o.ForkedIn == endpoint, endpoint
 	})
 	if err == nil && !known {
@@ -135,7 +135,7 @@ func (p place) warnOfNote(ctx context.Context, shard shipper.Shard, link chain.N
 			return err
 		}
 	}
-	return shard.Outbox(ctx, func(c *catalog.Catalog, o *outbox.Outbox) {
+	return shard.Outbox(ctx, func(c *catalog.Reader, o *outbox.Outbox) {
 		if o.LeftFor = to; to == p.location.GetEndpoint() || c.MayHaveLeftNote(string(link)) {
 			o.LeftFor = ""
 		}

@@ -80,7 +80,7 @@ type view struct {
 	recovery *wire.Recovery
 }
 
-func viewOf(c *catalog.Catalog) view { return view{c.Shard(), c.Chain(), c.Cluster(), c.Recovery()} }
+func viewOf(c *catalog.Reader) view { return view{c.Shard(), c.Chain(), c.Cluster(), c.Recovery()} }
 
 // store returns the one that has the shard's chain.
 func (v *view) store() *tampv1.Store {

@@ -90,7 +90,7 @@ const ErrNoConsent = Refusal(`a restore takes the store from the cluster that ha
 
 // CheckRestore finds what a restore would go on from, and refuses one that would fail. It only reads.
 func (o Operator) CheckRestore(ctx context.Context, req *tampv1.CheckRestoreRequest) (*tampv1.RestorePlan, error) {
-	settings := catalog.New(0, 0, req.GetSettings()).Settings()
+	settings := catalog.New(0, 0, req.GetSettings()).Reader().Settings()
 	from, shards, err := o.findPoint(ctx, req, settings)
 	if err != nil {
 		return nil, err
@@ -109,7 +109,7 @@ func (o Operator) CheckRestore(ctx context.Context, req *tampv1.CheckRestoreRequ
 	}
 	found := &tampv1.RestorePlan{RestoredFrom: from.String()}
 	var adding sync.Mutex
-	err = p.survey(ctx, func(c *catalog.Catalog) {
+	err = p.survey(ctx, func(c *catalog.Reader) {
 		adding.Lock()
 		defer adding.Unlock()
 		for t := range c.TablesAfter(0) {
@@ -244,21 +244,21 @@ func (p *plan) goBack(ctx context.Context, s *shardPlan, from place, head *catal
 	case !p.point.isPast():
 		return head, nil
 	}
-	past, err := p.loadPoint(ctx, s.shard, from, head)
+	past, err := p.loadPoint(ctx, s.shard, from, head.Reader())
 	if err == nil && head == nil { // The backup is an earlier release's, and starts the chain.
 		return past, nil
 	}
 	if err == nil {
 		if p.req.GetForecast() {
-			s.report.LaterTables = tablesSince(past, head)
+			s.report.LaterTables = tablesSince(past.Reader(), head.Reader())
 		}
-		s.report.HandedOver = past.LeaveOutHandedOver(head)
-		err = p.unreserve(ctx, from, head, head.ReservedSince(past))
+		s.report.HandedOver = past.Offline().LeaveOutHandedOver(head)
+		err = p.unreserve(ctx, from, head, head.Offline().ReservedSince(past))
 	}
 	if err == nil {
-		s.rewoundThen = past.Recovery().GetRewound()
-		s.report.Undone = past.UndoneByGoingBack(head.AllDeletions())
-		err = head.Rewind(past)
+		s.rewoundThen = past.Reader().Recovery().GetRewound()
+		s.report.Undone = past.Reader().UndoneByGoingBack(head.Reader().AllDeletions())
+		err = head.Offline().Rewind(past)
 	}
 	if err != nil {
 		return nil, p.outOfReach(fmt.Errorf("shard %d cannot go back to %s: %w", s.shard, p.point, err))
@@ -266,7 +266,7 @@ func (p *plan) goBack(ctx context.Context, s *shardPlan, from place, head *catal
 	return head, nil
 }
 
-func (p *plan) loadPoint(ctx context.Context, shard uint32, from place, head *catalog.Catalog) (*catalog.Catalog, error) {
+func (p *plan) loadPoint(ctx context.Context, shard uint32, from place, head *catalog.Reader) (*catalog.Catalog, error) {
 	if p.point.backup != nil {
 		return p.vault().Load(ctx, p.backup, shard)
 	}
@@ -280,13 +280,13 @@ func (p *plan) unreserve(ctx context.Context, from place, in *catalog.Catalog, r
 		var past *catalog.Catalog
 		head, _, err := from.OfShard(shard).LoadHead(ctx)
 		if head != nil {
-			past, err = p.loadPoint(ctx, shard, from, head)
+			past, err = p.loadPoint(ctx, shard, from, head.Reader())
 		}
 		if err != nil {
 			return err
 		}
 		if head != nil {
-			in.Unreserve(reserved[shard], head, past)
+			in.Offline().Unreserve(reserved[shard], head, past)
 		}
 	}
 	return nil

@@ -30,7 +30,7 @@ func TestATakeoverGoesOnWithTheSettingsOfTheHistoryThatItAdopts(t *testing.T) {
 		c = image.Start(c.T).Table(c.Name)
 		time.Sleep(aMoment)
 		c.TakeOver(&tampv1.TakeoverRequest{})
-		c.Look(0, func(state *catalog.Catalog) {
+		c.Look(0, func(state *catalog.Reader) {
 			if got := state.Settings(); got.GetBackupsKept() != 77 || got.GetLeaseMs() == 11_000 || got.GetDeleteDelayMs() != 99_000 {
 				c.T.Errorf("the settings are %v", got)
 			}

@@ -50,7 +50,7 @@ func (p *plan) sourceOf(ctx context.Context, s *shardPlan) (source, error) {
 	}
 	// The cluster may have stopped in the middle of a move. The new store then has at most a copy of earlier links.
 	old, unread := p.oldSource(ctx, s, from)
-	hasAll := from.head.Link.Seal() || from.state != nil && from.state.ChainStore().SameObjects(p.target.location)
+	hasAll := from.head.Link.Seal() || from.state != nil && from.state.Reader().ChainStore().SameObjects(p.target.location)
 	if unread != nil && !hasAll {
 		from.unreadStore = s.old.GetEndpoint()
 	}
@@ -59,7 +59,7 @@ func (p *plan) sourceOf(ctx context.Context, s *shardPlan) (source, error) {
 			"If it is gone for good, add --old-store-gone. For a rehearsal, which must leave no note there, add --give-up-commits",
 			s.old.GetEndpoint(), s.shard, p.target.location.GetEndpoint(), unread)
 	}
-	if copied := from.head.Link.Name; old.state != nil && (copied == "" || old.state.Chain().Owns(string(copied))) {
+	if copied := from.head.Link.Name; old.state != nil && (copied == "" || old.state.Reader().Chain().Owns(string(copied))) {
 		// The old store was read later than the target. In between, its cluster may have moved to the target, sealed that and
 		// moved back. The old store's state then has that seal in its past, and nothing would stop the shard from writing over it.
 		if err := from.refuseNewHead(ctx, s.shard); err != nil {
@@ -71,7 +71,7 @@ func (p *plan) sourceOf(ctx context.Context, s *shardPlan) (source, error) {
 	if s.owns(from.head) {
 		from.state = nil
 	}
-	from.earlierBranch, err = p.refuseEarlierBranch(s, from.state)
+	from.earlierBranch, err = p.refuseEarlierBranch(s, from.state.Reader())
 	return from, err
 }
 
@@ -112,7 +112,7 @@ func (s source) keepLaterPromises(ctx context.Context, folder chain.Folder) erro
 			return err
 		}
 	}
-	s.state.KeepLater(&later)
+	s.state.Offline().KeepLater(&later)
 	return nil
 }
 
@@ -135,7 +135,7 @@ func (p *plan) oldSource(ctx context.Context, s *shardPlan, copied source) (sour
 	if !head.Link.Seal() {
 		settings := s.record.GetSettings()
 		if copied.state != nil {
-			settings = copied.state.Settings()
+			settings = copied.state.Reader().Settings()
 		}
 		if begun, err := p.moveHasBegun(ctx, old, settings.GetRevision()); err != nil || !begun {
 			return source{}, err
@@ -163,7 +163,7 @@ func (p *plan) moveHasBegun(ctx context.Context, old place, since uint64) (bool,
 
 // refuseEarlierBranch keeps a shard from adopting a state that lacks a link which it has settled. It remembers only its
 // unsettled ingests, so a salvage would miss the others. Such a history began in a copy of the bucket, or after a rollback.
-func (p *plan) refuseEarlierBranch(s *shardPlan, state *catalog.Catalog) (loss string, err error) {
+func (p *plan) refuseEarlierBranch(s *shardPlan, state *catalog.Reader) (loss string, err error) {
 	settled := s.chain.GetSettledName()
 	if state == nil || settled == "" || s.recovery.GetRestoring() || state.Chain().Owns(settled) {
 		return "", nil

@@ -36,7 +36,7 @@ type summary struct {
 }
 
 // survey changes nothing. It shows visit the states that shards would adopt.
-func (p *plan) survey(ctx context.Context, visit func(*catalog.Catalog)) (err error) {
+func (p *plan) survey(ctx context.Context, visit func(*catalog.Reader)) (err error) {
 	p.summaries = make([]*summary, len(p.views))
 	for i, v := range p.views {
 		if v != nil && !catalog.IsUnborn(v.recovery) {
@@ -64,12 +64,12 @@ func (p *plan) survey(ctx context.Context, visit func(*catalog.Catalog)) (err er
 func summaryOf(v *view, from source) *summary {
 	found := &summary{view: *v, head: from.head.Link, gap: from.gap, origin: source{place: from.place, listed: from.listed}}
 	if c := from.state; c != nil {
-		found.view, found.tags, found.loaded = viewOf(c), c.Backups(), true
+		found.view, found.tags, found.loaded = viewOf(c.Reader()), c.Reader().Backups(), true
 	}
 	return found
 }
 
-func (p *plan) surveyShard(ctx context.Context, s *shardPlan, visit func(*catalog.Catalog)) error {
+func (p *plan) surveyShard(ctx context.Context, s *shardPlan, visit func(*catalog.Reader)) error {
 	from, err := p.sourceOf(ctx, s)
 	if err != nil {
 		return err
@@ -85,8 +85,8 @@ func (p *plan) surveyShard(ctx context.Context, s *shardPlan, visit func(*catalo
 		s.report.Faults = append(s.report.Faults, fault.Error())
 	}
 	if s.report.Adopts = state != nil; s.report.Adopts {
-		if found.record = state.Cluster(); visit != nil {
-			visit(state)
+		if found.record = state.Reader().Cluster(); visit != nil {
+			visit(state.Reader())
 		}
 	}
 	s.report.CommitsGivenUp, s.report.RolledBack, s.report.UnreadStore = cmp.Or(from.gap, from.earlierBranch), s.rolledBack, from.unreadStore
@@ -98,11 +98,11 @@ func (p *plan) surveyShard(ctx context.Context, s *shardPlan, visit func(*catalo
 	case state == nil:
 		s.report.Files, err = p.CheckStore(ctx, &tampv1.CheckStoreRequest{Shard: s.shard, Store: p.target.location, Compare: p.req.GetAllowMissing(), Forecast: p.req.GetForecast()})
 	default:
-		if s.report.Files, err = p.checkFiles(ctx, s, state); err == nil {
-			err = p.addMissingOfSalvage(ctx, s, state)
+		if s.report.Files, err = p.checkFiles(ctx, s, state.Reader()); err == nil {
+			err = p.addMissingOfSalvage(ctx, s, state.Reader())
 		}
 		if err == nil && p.req.GetForecast() {
-			err = p.addLeftOut(ctx, s, state)
+			err = p.addLeftOut(ctx, s, state.Reader())
 		}
 	}
 	if err == nil {

@@ -118,7 +118,7 @@ func (e *estate) wantPromises(r record) {
 	}
 	e.wantClonesRows(r)
 	for shard := range uint32(estateShards) {
-		e.Look(shard, func(c *catalog.Catalog) {
+		e.Look(shard, func(c *catalog.Reader) {
 			store, err := e.Open(c.ChainStore())
 			must(e.T, err)
 			needed := maps.Collect(c.LostUploads())
@@ -137,7 +137,7 @@ func (e *estate) wantPromises(r record) {
 			}
 		})
 	}
-	e.Look(0, func(c *catalog.Catalog) {
+	e.Look(0, func(c *catalog.Reader) {
 		if list := c.Credentials().GetCredentials(); len(list) != 1 || !list[0].Revoked {
 			e.T.Errorf("the credentials are %v", list)
 		}
@@ -313,7 +313,7 @@ func (e *estate) try(p procedure, fault string, request int32) bool {
 	}
 	// An operator names the new store only once the cluster has.
 	next := onebox.Endpoint
-	e.Look(0, func(c *catalog.Catalog) {
+	e.Look(0, func(c *catalog.Reader) {
 		if c.Settings().GetStore().GetEndpoint() == otherStore || catalog.IsUnborn(c.Recovery()) {
 			next = cmp.Or(p.next, next)
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/ancestry"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/fileset"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -104,7 +105,8 @@ func (t lackingTable) judge(file missingFile, stored func(path string) bool) {
 	switch plan, loss := ancestry.Of(file.path, file.trace, ancestry.Plain, stored), t.loss; {
 	case !t.mergeable || len(plan.Inputs)+len(plan.SetAside) == 0:
 		loss.LostFiles, loss.LostRows = loss.LostFiles+1, loss.LostRows+file.rows
-		loss.Replays = firstFew(append(loss.Replays, file.trace.GetIngests()...))
+		isRestore := func(in *tampv1.PastIngest) bool { return rules.RestoredFrom(in.Producer) != 0 }
+		loss.Replays = firstFew(slices.DeleteFunc(append(loss.Replays, file.trace.GetIngests()...), isRestore))
 	case len(plan.Lost) > 0:
 		loss.PartialFiles, loss.PartialRows = loss.PartialFiles+1, loss.PartialRows+file.rows
 	default:
@@ -113,7 +115,7 @@ func (t lackingTable) judge(file missingFile, stored func(path string) bool) {
 }
 
 // addLeftOut adds to a shard's forecast the ingests which the shard has acknowledged, and the state that it would adopt lacks.
-func (p *plan) addLeftOut(ctx context.Context, s *shardPlan, state *catalog.Catalog) error {
+func (p *plan) addLeftOut(ctx context.Context, s *shardPlan, state *catalog.Reader) error {
 	if catalog.IsUnborn(s.recovery) {
 		return nil
 	}
@@ -167,7 +169,7 @@ func AddLoss(to, loss *tampv1.TableLoss) {
 }
 
 // tablesSince names the tables that the head has and a past state lacks.
-func tablesSince(past, head *catalog.Catalog) (names []string) {
+func tablesSince(past, head *catalog.Reader) (names []string) {
 	had := map[wire.TableID]bool{}
 	for image := range past.Images() {
 		had[image.ID()] = true

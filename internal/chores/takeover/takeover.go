@@ -99,7 +99,7 @@ func (o Operator) planWith(ctx context.Context, req *tampv1.TakeoverRequest, sur
 type Survivor struct{ *view }
 
 // SurvivorOf returns that, as the override will leave it.
-func SurvivorOf(c *catalog.Catalog) Survivor {
+func SurvivorOf(c *catalog.Reader) Survivor {
 	return Survivor{&view{c.Shard(), c.Chain().Enter(chainstate.AwaitingTakeover), c.Cluster(), c.Recovery()}}
 }
 
@@ -175,17 +175,18 @@ func (p *plan) take(ctx context.Context, s *shardPlan) error {
 	pieces := &pieceLogger{ctx: ctx, plan: p, shard: s, takeover: p.Env.Uint64() | 1}
 	take := &wire.Takeover{Chain: p.target.ID, Record: p.decidedRecord(), AllowMissing: p.req.GetAllowMissing(), PassedOver: from.passedOver, Report: p.reportToKeep(s)}
 	if state != nil {
-		if err := pieces.logState(state.Checkpoint()); err != nil {
+		if err := pieces.logState(state.Storage().Checkpoint()); err != nil {
 			return err
 		}
 		take.Pieces, take.Credentials = pieces.logged, wire.Takeover_CREDENTIALS_SUSPEND
 	}
 	// With --moved-to alone this may be a rehearsal, which must leave the real store as it is.
-	if last := s.linkToNote(state); s.old != nil && last != "" && (p.req.GetMovedTo() == "" || p.req.GetOldStoreGone()) {
+	if last := s.linkToNote(state.Reader()); s.old != nil && last != "" && (p.req.GetMovedTo() == "" || p.req.GetOldStoreGone()) {
 		take.Left = &wire.LeftStore{Store: s.old, Link: last}
 	}
 	if s.recovery.GetRestoring() {
 		take.Settings, take.Credentials = proto.CloneOf(p.Genesis.GetSettings()), wire.Takeover_CREDENTIALS_REVOKE
+		take.Settings.Templates = nil // The record has those of a clone already, and merging would join the lists.
 		if p.Genesis.GetKeepCredentials() {
 			take.Credentials = wire.Takeover_CREDENTIALS_KEEP
 		}
@@ -194,7 +195,7 @@ func (p *plan) take(ctx context.Context, s *shardPlan) error {
 }
 
 // linkToNote returns the link after which the store that a shard is leaving must be told so, or "" if the state that it adopts has seen to that.
-func (s *shardPlan) linkToNote(state *catalog.Catalog) string {
+func (s *shardPlan) linkToNote(state *catalog.Reader) string {
 	switch {
 	case state == nil:
 		return s.chain.LastNamed()

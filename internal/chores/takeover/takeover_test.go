@@ -49,9 +49,9 @@ type leading struct {
 
 func (leading) Leads() bool { return true }
 
-func (l leading) Inspect(ctx context.Context, f func(*catalog.Catalog)) error { return l.Read(ctx, f) }
+func (l leading) Inspect(ctx context.Context, f func(*catalog.Reader)) error { return l.Read(ctx, f) }
 
-func (l leading) Read(_ context.Context, f func(*catalog.Catalog)) error {
+func (l leading) Read(_ context.Context, f func(*catalog.Reader)) error {
 	l.Look(l.id, f)
 	return nil
 }
@@ -76,7 +76,7 @@ func liveFiles(table *catalog.Table) (paths []string) {
 func wantLive(c onebox.Table, want ...string) {
 	c.T.Helper()
 	var got []string
-	c.Look(c.Shard, func(state *catalog.Catalog) { got = liveFiles(state.Table(c.Name)) })
+	c.Look(c.Shard, func(state *catalog.Reader) { got = liveFiles(state.Table(c.Name)) })
 	if slices.Sort(want); !slices.Equal(got, want) {
 		c.T.Errorf("the table has %v, want %v", got, want)
 	}
@@ -130,8 +130,8 @@ func TestReplicasAgreeOnAnAdoptedStateThoughOneCopiesAnotherInTheMiddle(t *testi
 		states := map[string]bool{}
 		for member := range uint64(3) {
 			c.On(member+1, 0, func(s *shard.Shard) {
-				must(c.T, s.Catalog().Check())
-				states[fmt.Sprint(s.Catalog().Incarnation(), liveFiles(s.Catalog().Table("t")))] = true
+				must(c.T, s.Catalog().Reader().Check())
+				states[fmt.Sprint(s.Catalog().Reader().Incarnation(), liveFiles(s.Catalog().Reader().Table("t")))] = true
 			})
 		}
 		if status := c.Status(0); len(states) != 1 || len(status.Diverged) > 0 {
@@ -233,15 +233,15 @@ func headOf(c onebox.Table) *catalog.Catalog {
 
 func reloaded(t *testing.T, state *catalog.Catalog) *catalog.Catalog {
 	var saved bytes.Buffer
-	_, err := state.Freeze().WriteTo(&saved)
+	_, err := state.Storage().Freeze().WriteTo(&saved)
 	must(t, err)
 	state, err = catalog.Load(&saved)
 	must(t, err)
-	must(t, state.Check())
+	must(t, state.Reader().Check())
 	return state
 }
 
-func tablesOf(state *catalog.Catalog) (live map[string]string, known []string) {
+func tablesOf(state *catalog.Reader) (live map[string]string, known []string) {
 	live = map[string]string{}
 	for table := range state.TablesAfter(0) {
 		if known = slices.AppendSeq(known, table.Known); !table.Dropped() {
@@ -275,12 +275,12 @@ func TestGoingBackGivesThePastsTablesAndAccountsForEveryFile(t *testing.T) {
 					pasts = append(pasts, headOf(c))
 				}
 				head := headOf(c)
-				_, before := tablesOf(head)
+				_, before := tablesOf(head.Reader())
 				for i, past := range pasts {
-					want, _ := tablesOf(past)
+					want, _ := tablesOf(past.Reader())
 					state := reloaded(c.T, head)
-					must(c.T, state.Rewind(past))
-					if live, known := tablesOf(reloaded(c.T, state)); !maps.Equal(live, want) || !slices.Equal(known, before) {
+					must(c.T, state.Offline().Rewind(past))
+					if live, known := tablesOf(reloaded(c.T, state).Reader()); !maps.Equal(live, want) || !slices.Equal(known, before) {
 						t.Fatalf("back at step %d, the tables are %v and know %v; want %v and %v", i, live, known, want, before)
 					}
 				}
@@ -302,7 +302,7 @@ func TestGoingBackToACondemnedFileIsRefused(t *testing.T) {
 		c.Merge()
 		time.Sleep(aWhile)
 		c.WantFiles(true, inputs...)
-		if err := headOf(c).Rewind(past); !strings.Contains(fmt.Sprint(err), "may have been deleted") {
+		if err := headOf(c).Offline().Rewind(past); !strings.Contains(fmt.Sprint(err), "may have been deleted") {
 			t.Errorf("going back gave %v", err)
 		}
 	})

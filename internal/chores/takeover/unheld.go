@@ -20,12 +20,14 @@ func (p *plan) disownUnheld(ctx context.Context) error {
 	if !known {
 		return err
 	}
+	var compared []*summary
 	for _, s := range p.known() {
 		tags, known, err := p.tagsAfter(ctx, s.shard)
 		if err != nil {
 			return err
 		}
 		if known {
+			compared = append(compared, s)
 			p.unheld = append(p.unheld, catalog.Unheld(&wire.Backups{Holds: register}, s.shard, tags)...)
 		}
 	}
@@ -33,11 +35,9 @@ func (p *plan) disownUnheld(ctx context.Context) error {
 		return nil
 	}
 	// If another cluster is still writing, one shard may simply have been read before a backup, and the register after it.
-	for _, s := range p.shards {
-		if found := p.summaries[s.shard]; found.loaded {
-			if err := found.origin.refuseNewHead(ctx, s.shard); err != nil {
-				return err
-			}
+	for _, s := range compared {
+		if err := p.refuseOvertaken(ctx, s); err != nil {
+			return err
 		}
 	}
 	if p.summaries[catalog.BackupShard].loaded {
@@ -49,6 +49,23 @@ func (p *plan) disownUnheld(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// refuseOvertaken fails with errNewHead if another cluster has written a link of a shard since its state was read.
+// A shard that keeps its own state, or is left alone, would then lose, and adopt that link's tags in the next try.
+func (p *plan) refuseOvertaken(ctx context.Context, s *summary) error {
+	if s.loaded {
+		return s.origin.refuseNewHead(ctx, s.shard)
+	}
+	head, err := p.target.OfShard(s.shard).Head(ctx)
+	if err != nil {
+		return p.target.cannotRead(err)
+	}
+	now, err := p.ask(ctx, s.shard) // It may have written that head itself.
+	if err == nil && head.Link.Name > s.origin.listed && !now.owns(head) {
+		return errNewHead
+	}
+	return err
 }
 
 // tagsAfter returns the tags of the state from which a shard goes on, if they can be known.

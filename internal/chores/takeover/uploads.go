@@ -58,7 +58,7 @@ func inOrder(files map[string]uint64) sizes {
 }
 
 // addMissingOfSalvage is for a shard that adopts a state. Either may come from another store than the target.
-func (p *plan) addMissingOfSalvage(ctx context.Context, s *shardPlan, state *catalog.Catalog) error {
+func (p *plan) addMissingOfSalvage(ctx context.Context, s *shardPlan, state *catalog.Reader) error {
 	if s.old == nil && state.ChainStore().SameObjects(p.target.location) {
 		return nil
 	}
@@ -84,11 +84,11 @@ func (o Operator) checkUploadsLostTo(ctx context.Context, shard chores.Shard, re
 		return nil, refusef("the request's adopting cannot be read: %v", err)
 	}
 	if req.GetForecast() {
-		return check, shard.Read(ctx, func(c *catalog.Catalog) { noteLeftOut(check, c.IngestsLostTo(marks)) })
+		return check, shard.Read(ctx, func(c *catalog.Reader) { noteLeftOut(check, c.IngestsLostTo(marks)) })
 	}
 	var uploads iter.Seq2[string, uint64]
 	var leaving *tampv1.Store
-	if err := shard.Read(ctx, func(c *catalog.Catalog) { uploads, leaving = c.UploadsLostTo(marks), c.ChainStore() }); err != nil {
+	if err := shard.Read(ctx, func(c *catalog.Reader) { uploads, leaving = c.UploadsLostTo(marks), c.ChainStore() }); err != nil {
 		return nil, err
 	}
 	return check, o.noteMissingOfSalvage(ctx, check, uploads, leaving, at)

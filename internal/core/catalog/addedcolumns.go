@@ -29,24 +29,24 @@ func init() {
 }
 
 // AddingColumnsAfter yields the tables with higher ids that may have files which lack a column, by rising id.
-func (c *Catalog) AddingColumnsAfter(id TableID) func(yield func(*Table) bool) {
-	return c.tablesOf(&c.addingColumns, id)
+func (rd *Reader) AddingColumnsAfter(id TableID) func(yield func(*Table) bool) {
+	return rd.ahead.tablesOf(&rd.tables.addingColumns, id)
 }
 
 // AddsColumns reports whether there is any such table.
-func (c *Catalog) AddsColumns() bool { return c.addingColumns.Len() > 0 }
+func (rd *Reader) AddsColumns() bool { return rd.tables.addingColumns.Len() > 0 }
 
 // AddColumnsBefore returns the first counter whose files have all the table's columns, or 0 if no file needs a rewrite for them.
 func (t *Table) AddColumnsBefore() uint64 { return t.state.AddColumnsBefore }
 
 // noteNewColumns precedes a change of a table's spec.
-func (c *Catalog) noteNewColumns(t *Table, next *tampv1.TableSpec) {
+func (ap *applier) noteNewColumns(t *Table, next *tampv1.TableSpec) {
 	switch options := t.state.Spec.GetFormatOptions(); {
-	case c.Level() < wire.Level5:
+	case ap.Level() < wire.Level5:
 	case next.GetIceberg() == nil || next.GetPolicy().GetOwnPlanner():
-		c.setAddColumnsBefore(t, 0)
+		ap.tables.setAddColumnsBefore(t, 0)
 	case next.GetFormatOptions() != options && countColumns(next.GetFormatOptions()) > countColumns(options) && countColumns(options) > 0:
-		c.setAddColumnsBefore(t, c.lastCounter+1)
+		ap.tables.setAddColumnsBefore(t, ap.lastCounter+1)
 	}
 }
 
@@ -59,18 +59,18 @@ func countColumns(options string) int {
 	return len(declared.Columns)
 }
 
-func (c *Catalog) setAddColumnsBefore(t *Table, counter uint64) {
+func (ts *tableSet) setAddColumnsBefore(t *Table, counter uint64) {
 	if t.state.AddColumnsBefore = counter; counter != 0 {
-		c.addingColumns.Insert(t.state.TableID)
+		ts.addingColumns.Insert(t.state.TableID)
 	} else {
-		c.addingColumns.Delete(t.state.TableID)
+		ts.addingColumns.Delete(t.state.TableID)
 	}
 }
 
 // noteColumnsAdded takes the leader's finding, unless the table has gained another column since.
-func (c *Catalog) noteColumnsAdded(t *Table, before uint64) {
+func (ap *applier) noteColumnsAdded(t *Table, before uint64) {
 	if t != nil && before != 0 && before == t.state.AddColumnsBefore {
-		c.touch(t)
-		c.setAddColumnsBefore(t, 0)
+		ap.touch(t)
+		ap.tables.setAddColumnsBefore(t, 0)
 	}
 }

@@ -18,7 +18,7 @@ func TestOnlyANewColumnOfAPublishedTableHasItsFilesRewritten(t *testing.T) {
 		}
 		for _, each := range []*Catalog{c, reloaded(t, c)} {
 			got, indexed := uint64(0), false
-			for table := range each.AddingColumnsAfter(0) {
+			for table := range each.Reader().AddingColumnsAfter(0) {
 				got, indexed = table.AddColumnsBefore(), true
 			}
 			if got != before || indexed != (before != 0) {
@@ -32,7 +32,7 @@ func TestOnlyANewColumnOfAPublishedTableHasItsFilesRewritten(t *testing.T) {
 	want(1, alter(options(`"a":"INT64","b":"INT64","c":"INT64"`)))
 	want(1, `take_block {count: 5}`)
 	want(1, alter(options(`"a":"INT64","b":"INT64"`)))
-	second := c.lastCounter + 1
+	second := c.state.lastCounter + 1
 	want(second, alter(options(`"a":"INT64","b":"INT64","d":"INT64"`)))
 	want(second, `start_rewrites {table: 64 columns_added_before: 1}`)
 	want(0, fmt.Sprintf(`start_rewrites {table: 64 columns_added_before: %d}`, second))

@@ -33,59 +33,67 @@ var (
 )
 
 func init() {
-	register[*wire.Command_Reincarnate]((*wire.Command).GetReincarnate, command[*wire.Reincarnate]{apply: (*Catalog).reincarnate})
+	register[*wire.Command_Reincarnate]((*wire.Command).GetReincarnate, command[*wire.Reincarnate]{apply: (*applier).reincarnate})
 	register[*wire.Command_CreateCredential]((*wire.Command).GetCreateCredential, command[*tampv1.CreateCredentialRequest]{
-		gate:  (*Catalog).RefuseWrite,
-		check: rules.CheckCredential[*tampv1.CreateCredentialRequest], apply: (*Catalog).createCredential,
+		gate:  (*shardState).RefuseWrite,
+		check: rules.CheckCredential[*tampv1.CreateCredentialRequest], apply: (*applier).createCredential,
 	})
 	register[*wire.Command_CopyCredential]((*wire.Command).GetCopyCredential, command[*tampv1.Credential]{
 		check: rules.CheckCredential[*tampv1.Credential],
-		apply: func(c *Catalog, copied *tampv1.Credential) *wire.Outcome { return c.credentials.Copy(copied) },
+		apply: func(ap *applier, copied *tampv1.Credential) *wire.Outcome { return ap.credentials.Copy(copied) },
 	})
 	register[*wire.Command_RevokeCredential]((*wire.Command).GetRevokeCredential, command[*tampv1.RevokeCredentialRequest]{
 		check: rules.CheckRevocation,
-		apply: func(c *Catalog, req *tampv1.RevokeCredentialRequest) *wire.Outcome {
-			return c.credentials.Revoke(req.GetName())
+		apply: func(ap *applier, req *tampv1.RevokeCredentialRequest) *wire.Outcome {
+			return ap.credentials.Revoke(req.GetName())
 		},
 	})
 	register[*wire.Command_CancelJob]((*wire.Command).GetCancelJob, command[*tampv1.CancelJobRequest]{
-		gate:  (*Catalog).RefuseWrite,
+		gate:  (*shardState).RefuseWrite,
 		check: rules.CheckNamed[*tampv1.CancelJobRequest], table: (*tampv1.CancelJobRequest).GetTable,
-		work: workOnJobs[*tampv1.CancelJobRequest], apply: (*Catalog).cancelJob,
+		work: workOnJobs[*tampv1.CancelJobRequest], apply: (*applier).cancelJob,
 	})
 }
 
-func (c *Catalog) createTable(spec *tampv1.TableSpec, importName string) *wire.Outcome {
-	spec = table.OverlayMessage(&tampv1.TableSpec{Policy: defaultPolicy}, spec)
+func (ap *applier) createTable(req *tampv1.CreateTableRequest) *wire.Outcome {
+	t, importName := ap.tables.Table(req.GetSpec().GetName()), req.GetImportName()
+	template, policy := table.TemplateOf(req, ap.Settings()), defaultPolicy
+	if t != nil && ap.Level() >= wire.Level5 {
+		// A repeat is judged only by the settings that it gives, since the others may be from a template that has since changed.
+		template, policy = nil, t.state.Spec.GetPolicy()
+	}
+	spec := table.OverlayMessage(&tampv1.TableSpec{Policy: table.OverlayMessage(policy, template.GetPolicy())}, req.GetSpec())
 	if spec.Iceberg != nil {
-		spec.Iceberg = table.OverlayMessage(&tampv1.Iceberg{KeepMs: table.DefaultKeepMs, Strict: c.Level() >= wire.Level4 && spec.Restoring == ""}, spec.Iceberg)
+		spec.Iceberg = table.OverlayMessage(&tampv1.Iceberg{KeepMs: table.DefaultKeepMs, Strict: ap.Level() >= wire.Level4 && spec.Restoring == ""}, spec.Iceberg)
 		if spec.Iceberg.Creation != nil && !rules.IsCreation(spec.Restoring) {
 			spec.Iceberg.Creation.UuidSeed = 0 // A restored copy is another table, and gets another UUID.
 		}
 	}
-	spec.SafeDefaults = c.startsSafe(spec, importName)
-	if refusal := table.JudgePacks(spec, false); refusal != nil {
+	spec.SafeDefaults = ap.startsSafe(spec, importName)
+	if refusal := cmp.Or(table.JudgePacks(spec, false), table.JudgeTemplate(template, spec)); refusal != nil {
 		return refusal
 	}
-	t := c.Table(spec.GetName())
 	switch {
 	case t != nil && !proto.Equal(t.state.Spec, t.asCreated(spec)):
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_EXISTS,
 			"table %q exists with another format, format options, merge rule or policy", spec.GetName())
-	case t == nil && len(c.byName) >= maxTables:
+	case t == nil && len(ap.tables.byName) >= maxTables:
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the shard holds %d tables, which is the limit", maxTables)
-	case t == nil && c.formats[spec.GetFormat()] == 0 && len(c.formats) >= maxShardFormats:
+	case t == nil && ap.tables.formats[spec.GetFormat()] == 0 && len(ap.tables.formats) >= maxShardFormats:
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "tables already have %d formats, which is the limit", maxShardFormats)
 	case t == nil:
-		c.lastTable++
-		t = c.addTable(c.tableID(c.lastTable), withDownsamplingPaused(spec))
-		c.indexDownsampling(t)
-		c.indexPacks(t)
+		ap.lastTable++
+		t = ap.addTable(ap.tableID(ap.lastTable), withDownsamplingPaused(spec))
+		ap.tables.indexDownsampling(t)
+		ap.tables.indexPacks(t)
 		if importName != "" {
 			t.state.Importing, t.state.ImportName = true, importName
 		}
-		c.name(t)
-		c.noteCopy(t)
+		if r := table.FirstRetention(template, spec, req.GetUnixSeconds()); r != nil {
+			ap.retain(t, r)
+		}
+		ap.tables.name(t)
+		ap.tables.noteCopy(t)
 	}
 	return &wire.Outcome{Table: t.Info()}
 }
@@ -101,28 +109,28 @@ func (t *Table) asCreated(spec *tampv1.TableSpec) *tampv1.TableSpec {
 	return spec
 }
 
-func (c *Catalog) name(t *Table) {
-	c.byName[t.state.Spec.GetName()] = t.state.TableID
-	c.formats[t.state.Spec.GetFormat()]++
+func (ts *tableSet) name(t *Table) {
+	ts.byName[t.state.Spec.GetName()] = t.state.TableID
+	ts.formats[t.state.Spec.GetFormat()]++
 }
 
-func (c *Catalog) tableChanged(t *Table) {
-	c.observer.TableChanged(t)
+func (ap *applier) tableChanged(t *Table) {
+	ap.observer.TableChanged(t)
 	for _, j := range jobsOf(t) {
 		if j.lease == nil {
-			c.observer.JobWaits(j)
+			ap.observer.JobWaits(j)
 		}
 	}
 }
 
-func (c *Catalog) cancelJob(req *tampv1.CancelJobRequest) *wire.Outcome {
-	t := c.Table(req.GetTable())
+func (ap *applier) cancelJob(req *tampv1.CancelJobRequest) *wire.Outcome {
+	t := ap.tables.Table(req.GetTable())
 	if t == nil {
 		return noTable(req.GetTable())
 	}
 	for _, j := range t.jobList {
 		if j.ID == JobID(req.GetJob()) {
-			c.cancel(j)
+			ap.cancel(j)
 			return &wire.Outcome{Table: t.Info()}
 		}
 	}
@@ -131,19 +139,19 @@ func (c *Catalog) cancelJob(req *tampv1.CancelJobRequest) *wire.Outcome {
 }
 
 // createCredential answers with what the other shards are to copy.
-func (c *Catalog) createCredential(req *tampv1.CreateCredentialRequest) *wire.Outcome {
-	outcome := c.credentials.Create(req)
+func (ap *applier) createCredential(req *tampv1.CreateCredentialRequest) *wire.Outcome {
+	outcome := ap.credentials.Create(req)
 	if outcome.Credential != nil {
 		outcome.Credential = table.CloneMessage(outcome.Credential)
-		outcome.Credential.Incarnation = c.Incarnation()
+		outcome.Credential.Incarnation = ap.Incarnation()
 	}
 	return outcome
 }
 
 // EndedIncarnations returns the values of Credential.Incarnation with which no more credentials will be made.
 // It has none until history is lost.
-func (c *Catalog) EndedIncarnations() []uint32 {
-	ended := slices.Clone(c.incarnations[:len(c.incarnations)-1])
+func (rd *Reader) EndedIncarnations() []uint32 {
+	ended := slices.Clone(rd.incarnations[:len(rd.incarnations)-1])
 	if len(ended) > 0 {
 		ended = append(ended, 0)
 	}
@@ -151,48 +159,48 @@ func (c *Catalog) EndedIncarnations() []uint32 {
 }
 
 // pauseAgeing stops every rule that changes a table's rows for good, since a lost history may have ended it.
-func (c *Catalog) pauseAgeing(t *Table) {
+func (ap *applier) pauseAgeing(t *Table) {
 	if t.state.Retention != nil {
 		t.state.Retention = table.CloneMessage(t.state.Retention)
 		t.state.Retention.Paused = true
 	}
 	t.state.Spec, t.state.Joining = withDownsamplingPaused(t.state.Spec), table.WithJoiningPaused(t.state.Joining)
-	c.pauseDeletions(t, true)
+	ap.pauseDeletions(t, true)
 }
 
 // reincarnate follows a loss of history. Tokens issued in the lost part would be issued again, and
 // files that look like garbage may be all that is left of acknowledged rows.
-func (c *Catalog) reincarnate(req *wire.Reincarnate) *wire.Outcome {
-	if slices.Contains(c.incarnations, req.GetIncarnation()) {
+func (ap *applier) reincarnate(req *wire.Reincarnate) *wire.Outcome {
+	if slices.Contains(ap.incarnations, req.GetIncarnation()) {
 		return &wire.Outcome{}
 	}
-	for _, j := range c.allJobs() {
-		c.cancel(j)
+	for _, j := range ap.allJobs() {
+		ap.cancel(j)
 	}
-	for _, m := range c.Merges() {
-		c.giveUp(m)
+	for _, m := range ap.jobs.Merges() {
+		ap.giveUp(m)
 	}
-	for _, l := range c.leasesWhere(func(*lease) bool { return true }) {
-		c.noteLost(l)
-		c.closeLease(l, lateVerdict)
+	for _, l := range ap.leases.leasesWhere(func(*lease) bool { return true }) {
+		ap.noteLost(l)
+		ap.closeLease(l, lateVerdict)
 	}
-	c.closeAllBlocks()
-	c.epoch++
-	c.leaveIncarnation()
-	c.incarnations = append(slices.Clip(c.incarnations), req.GetIncarnation())
-	c.changeEachTable(func(t *Table) {
+	ap.closeAllBlocks()
+	ap.leases.cacheVersion++
+	ap.leaveIncarnation()
+	ap.incarnations = append(slices.Clip(ap.incarnations), req.GetIncarnation())
+	ap.changeEachTable(func(t *Table) {
 		t.state.Incarnation = req.GetIncarnation()
-		t.state.DeletingPaused = !t.state.Dropped || c.pausesDropped(t)
-		c.indexPacks(t)
-		c.pauseAgeing(t)
+		t.state.DeletingPaused = !t.state.Dropped || ap.pausesDropped(t)
+		ap.tables.indexPacks(t)
+		ap.pauseAgeing(t)
 		t.state.Revision++
 	})
 	if req.GetSuspendCredentials() {
-		c.credentials.Suspend(c.Incarnation())
+		ap.credentials.Suspend(ap.Incarnation())
 	}
-	if c.HasStore() {
-		c.setForgetful(true)
-		c.enterPhase(chainstate.AwaitingTakeover)
+	if ap.HasStore() {
+		ap.history.setForgetful(true)
+		ap.enterPhase(chainstate.AwaitingTakeover)
 	}
 	return &wire.Outcome{}
 }

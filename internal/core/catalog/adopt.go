@@ -19,129 +19,129 @@ import (
 
 func addToSum(sum uint64, piece string) uint64 { return table.Mix(sum, xxhash.Sum64String(piece)) }
 
-func (c *Catalog) sumOfPieces() (sum uint64) {
-	for _, piece := range c.pieces {
+func (hist *shardHistory) sumOfPieces() (sum uint64) {
+	for _, piece := range hist.pieces {
 		sum = addToSum(sum, piece)
 	}
 	return sum
 }
 
 // piecesOf returns how many of a takeover's pieces have arrived.
-func (c *Catalog) piecesOf(takeover uint64) uint32 {
-	if c.Recovery().GetTakeover() != takeover {
+func (hist *shardHistory) piecesOf(takeover uint64) uint32 {
+	if hist.Recovery().GetTakeover() != takeover {
 		return 0
 	}
-	return c.Recovery().GetPiecesOfSegments() + c.Recovery().GetPieces()
+	return hist.Recovery().GetPiecesOfSegments() + hist.Recovery().GetPieces()
 }
 
-func (c *Catalog) dropPieces() {
-	if c.pieces, c.adopting = nil, nil; c.pager.HasDisk() {
-		c.pager.Writer().UnpinAll()
+func (hist *shardHistory) dropPieces() {
+	if hist.pieces, hist.adopting = nil, nil; hist.pager.HasDisk() {
+		hist.pager.Writer().UnpinAll()
 	}
 }
 
-func (c *Catalog) addPiece(takeover uint64, piece *wire.AdoptedPiece) *wire.Outcome {
-	switch had := c.piecesOf(takeover); {
+func (hist *shardHistory) addPiece(takeover uint64, piece *wire.AdoptedPiece) *wire.Outcome {
+	switch had := hist.piecesOf(takeover); {
 	case piece.GetIndex() > had:
-		return c.disturbed()
+		return hist.disturbed()
 	case piece.GetIndex() < had:
 		return nil
 	case had == 0:
-		c.dropPieces()
-		c.changeRecovery(func(r *wire.Recovery) { r.Takeover, r.PiecesOfSegments, r.Pieces, r.PiecesSum = takeover, 0, 0, 0 })
+		hist.dropPieces()
+		hist.changeRecovery(func(r *wire.Recovery) { r.Takeover, r.PiecesOfSegments, r.Pieces, r.PiecesSum = takeover, 0, 0, 0 })
 	}
-	if c.adopting = nil; piece.GetSegment() != 0 {
-		return c.addSegment(piece)
+	if hist.adopting = nil; piece.GetSegment() != 0 {
+		return hist.addSegment(piece)
 	}
 	data := string(piece.GetData())
-	c.pieces = append(c.pieces, data) // A snapshot shares only those before it.
-	c.changeRecovery(func(r *wire.Recovery) { r.Pieces, r.PiecesSum = r.Pieces+1, addToSum(r.PiecesSum, data) })
+	hist.pieces = append(hist.pieces, data) // A snapshot shares only those before it.
+	hist.changeRecovery(func(r *wire.Recovery) { r.Pieces, r.PiecesSum = r.Pieces+1, addToSum(r.PiecesSum, data) })
 	return nil
 }
 
 // addSegment takes a segment's last piece.
-func (c *Catalog) addSegment(last *wire.AdoptedPiece) *wire.Outcome {
-	data := c.joinPieces(last.GetData())
+func (hist *shardHistory) addSegment(last *wire.AdoptedPiece) *wire.Outcome {
+	data := hist.joinPieces(last.GetData())
 	info := segment.Info{ID: segment.ID(last.GetSegment()), Bytes: uint32(len(data)), Sum: last.GetSum()}
 	if err := info.Verify(data); err != nil {
-		return c.cannotAdopt(err)
+		return hist.cannotAdopt(err)
 	}
-	if c.pieces = nil; c.pager.HasDisk() {
-		c.pager.Pin(info, data)
+	if hist.pieces = nil; hist.pager.HasDisk() {
+		hist.pager.Pin(info, data)
 	}
-	c.changeRecovery(func(r *wire.Recovery) { r.PiecesOfSegments, r.Pieces, r.PiecesSum = last.GetIndex()+1, 0, 0 })
+	hist.changeRecovery(func(r *wire.Recovery) { r.PiecesOfSegments, r.Pieces, r.PiecesSum = last.GetIndex()+1, 0, 0 })
 	return nil
 }
 
-func (c *Catalog) joinPieces(last []byte) []byte {
-	intact.Check("the pieces of a takeover", c.sumOfPieces(), c.Recovery().GetPiecesSum())
+func (hist *shardHistory) joinPieces(last []byte) []byte {
+	intact.Check("the pieces of a takeover", hist.sumOfPieces(), hist.Recovery().GetPiecesSum())
 	size := len(last)
-	for _, piece := range c.pieces {
+	for _, piece := range hist.pieces {
 		size += len(piece)
 	}
 	joined := make([]byte, 0, size)
-	for _, piece := range c.pieces {
+	for _, piece := range hist.pieces {
 		joined = append(joined, piece...)
 	}
 	return append(joined, last...)
 }
 
-func (c *Catalog) loadPieces(r *snapshotReader) error {
-	r.repeat(uint64(c.Recovery().GetPieces()), func(r *snapshotReader) error {
-		c.pieces = append(c.pieces, string(r.item()))
+func (hist *shardHistory) loadPieces(r *snapshotReader) error {
+	r.repeat(uint64(hist.Recovery().GetPieces()), func(r *snapshotReader) error {
+		hist.pieces = append(hist.pieces, string(r.item()))
 		return nil
 	})
-	if c.sumOfPieces() != c.Recovery().GetPiecesSum() {
+	if hist.sumOfPieces() != hist.Recovery().GetPiecesSum() {
 		return errors.New("the pieces of a takeover do not match their sum")
 	}
 	return nil
 }
 
-func (c *Catalog) cannotAdopt(cause error) *wire.Outcome {
-	return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "shard %d cannot adopt the store's state: %v", c.shard, cause)
+func (hist *shardHistory) cannotAdopt(cause error) *wire.Outcome {
+	return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "shard %d cannot adopt the store's state: %v", hist.shard, cause)
 }
 
 // openPieces waits for the disk, since the shard serves nobody. It reports false if a read fails, which the other replicas' may not.
-func (c *Catalog) openPieces() (readable bool, err error) {
+func (hist *shardHistory) openPieces() (readable bool, err error) {
 	switch {
-	case c.adopting != nil:
-	case c.pager.HasDisk():
-		c.adopting, err = Read(bytes.NewReader(c.joinPieces(nil)), c.pager.Writer().Store())
+	case hist.adopting != nil:
+	case hist.pager.HasDisk():
+		hist.adopting, err = Read(bytes.NewReader(hist.joinPieces(nil)), hist.pager.Writer().Store())
 	default:
-		c.adopting, err = Load(bytes.NewReader(c.joinPieces(nil)))
+		hist.adopting, err = Load(bytes.NewReader(hist.joinPieces(nil)))
 	}
 	_, failed := errors.AsType[pager.ReadError](err)
 	return !failed, err
 }
 
-func (c *Catalog) needsOfRecovery(step *wire.RecoveryStep) {
-	if count := step.GetTake().GetPieces(); count > 0 && count == c.piecesOf(step.GetTakeover()) {
-		if readable, _ := c.openPieces(); !readable {
-			c.pager.Postpone()
+func (la *lookahead) needsOfRecovery(step *wire.RecoveryStep) {
+	if count := step.GetTake().GetPieces(); count > 0 && count == la.history.piecesOf(step.GetTakeover()) {
+		if readable, _ := la.history.openPieces(); !readable {
+			la.pager.Postpone()
 		}
 	}
 }
 
 // adopt replaces the whole state with that of a takeover's pieces.
-func (c *Catalog) adopt(id uint64, count uint32) *wire.Outcome {
-	if c.piecesOf(id) != count {
-		return c.disturbed()
+func (ap *applier) adopt(id uint64, count uint32) *wire.Outcome {
+	if ap.history.piecesOf(id) != count {
+		return ap.history.disturbed()
 	}
-	readable, err := c.openPieces()
-	next := c.adopting
+	readable, err := ap.history.openPieces()
+	next := ap.history.adopting
 	switch {
 	case !readable:
 		panic(err)
 	case err != nil:
-		return c.cannotAdopt(err)
-	case next.shard != c.shard || next.Settings().GetRoot() != c.Settings().GetRoot():
+		return ap.history.cannotAdopt(err)
+	case next.state.shard != ap.shard || next.state.Settings().GetRoot() != ap.Settings().GetRoot():
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the store's state is that of shard %d under the root %q, not of shard %d under %q",
-			next.shard, next.Settings().GetRoot(), c.shard, c.Settings().GetRoot())
+			next.state.shard, next.state.Settings().GetRoot(), ap.shard, ap.Settings().GetRoot())
 	}
-	next.inherit(c)
-	for _, t := range c.followed.tables {
+	next.applier.inherit(ap.whole)
+	for _, t := range ap.tables.followed.tables {
 		t.history.wake()
 	}
-	*c = *next
+	ap.whole.become(next)
 	return nil
 }

@@ -18,9 +18,9 @@ const maxForcedMerges = 64
 
 func init() {
 	register[*wire.Command_AlterTable]((*wire.Command).GetAlterTable, command[*tampv1.AlterTableRequest]{
-		gate:  (*Catalog).RefuseWrite,
-		check: rules.CheckAlter, table: (*tampv1.AlterTableRequest).GetTable, needsAs: (*Catalog).needsOfAlter, work: (*Catalog).workOfAlter,
-		applyAs: (*Catalog).alterTable,
+		gate:  (*shardState).RefuseWrite,
+		check: rules.CheckAlter, table: (*tampv1.AlterTableRequest).GetTable, needsAs: (*lookahead).needsOfAlter, work: (*lookahead).workOfAlter,
+		applyAs: (*applier).alterTable,
 		level: func(req *tampv1.AlterTableRequest) uint32 {
 			if req.GetSafeDefaults() || req.Packs != nil || policyNeedsLevel5(req.GetPolicy()) || req.GetIceberg() != nil && req.Iceberg.BlindAppends != nil ||
 				table.AsksForNoOrder(req.GetFormatOptions()) {
@@ -40,23 +40,23 @@ func policyNeedsLevel5(p *tampv1.Policy) bool {
 }
 
 // alterTable carries out all of a request or none.
-func (c *Catalog) alterTable(cmd *wire.Command, req *tampv1.AlterTableRequest) *wire.Outcome {
-	if resumed := c.resumeDropped(req); resumed != nil {
+func (ap *applier) alterTable(cmd *wire.Command, req *tampv1.AlterTableRequest) *wire.Outcome {
+	if resumed := ap.resumeDropped(req); resumed != nil {
 		return resumed
 	}
-	t := c.Table(req.GetTable())
+	t := ap.tables.Table(req.GetTable())
 	if t == nil {
 		return noTable(req.GetTable())
 	}
 	fingerprint := fingerprintOf(req)
 	if req.GetDropFoundNothing() && TableID(req.GetId()) == t.state.TableID {
-		c.noteDrop(t, req.GetDrop(), table.Mix(fingerprint, t.state.Deletions.GetLastRequest()))
+		ap.noteDrop(t, req.GetDrop(), table.Mix(fingerprint, t.state.Deletions.GetLastRequest()))
 		return &wire.Outcome{Table: t.Info(), TotalsLag: t.Tidying()}
 	}
 	spec := table.OverlayMessage(t.state.Spec, &tampv1.TableSpec{Policy: req.GetPolicy(), FormatOptions: req.GetFormatOptions(), Schema: req.GetSchema(), SafeDefaults: req.GetSafeDefaults()})
-	spec.Iceberg, spec.Packs = t.state.Published(req.GetIceberg(), c.Level()), t.state.PacksAfter(req.Packs)
-	spec.SafeDefaults = spec.SafeDefaults || c.Level() >= wire.Level5 && table.IsUnsorted(spec)
-	spec = c.downsampledAs(t, spec, req.GetDownsampling())
+	spec.Iceberg, spec.Packs = t.state.Published(req.GetIceberg(), ap.Level()), t.state.PacksAfter(req.Packs)
+	spec.SafeDefaults = spec.SafeDefaults || ap.Level() >= wire.Level5 && table.IsUnsorted(spec)
+	spec = ap.downsampledAs(t, spec, req.GetDownsampling())
 	if req.GetRestored() {
 		spec.Restoring = ""
 	}
@@ -95,38 +95,38 @@ func (c *Catalog) alterTable(cmd *wire.Command, req *tampv1.AlterTableRequest) *
 	}
 	// Only this change can be refused, so it comes first.
 	if req.GetRemove() != nil {
-		if answer := c.removeFile(t, req.GetRemove(), cmd.GetFoundInputs()); answer != nil {
+		if answer := ap.removeFile(t, req.GetRemove(), cmd.GetFoundInputs()); answer != nil {
 			return answer
 		}
 	}
 	if req.GetDrop() != nil {
-		c.noteDrop(t, req.GetDrop(), fingerprint)
-		c.dropCells(t, req.GetDrop())
+		ap.noteDrop(t, req.GetDrop(), fingerprint)
+		ap.dropCells(t, req.GetDrop())
 	}
 	if req.GetDrop() != nil || req.GetRemove() != nil {
-		c.noteRemovedRows(t)
+		ap.noteRemovedRows(t)
 	}
 	if req.GetRetention() != nil {
-		c.retain(t, req.GetRetention())
+		ap.retain(t, req.GetRetention())
 	}
-	c.touch(t)
+	ap.touch(t)
 	t.state.Revision++
-	c.alterJoining(t, req)
+	ap.alterJoining(t, req)
 	if req.GetResumeDeletions() {
-		c.pauseDeletions(t, false)
+		ap.pauseDeletions(t, false)
 	}
 	if exported != t.state.Exported || !proto.Equal(spec, t.state.Spec) {
-		c.epoch++
+		ap.leases.cacheVersion++
 	}
-	c.noteOptions(t, spec.GetFormatOptions(), extended)
+	ap.noteOptions(t, spec.GetFormatOptions(), extended)
 	needed, downsampling := t.state.CachedSpec.Capabilities, t.state.Spec.GetDownsampling()
-	c.noteStrictAppends(t, spec)
-	c.noteNewColumns(t, spec)
+	ap.noteStrictAppends(t, spec)
+	ap.noteNewColumns(t, spec)
 	packsThrough := t.state.PacksThrough()
 	t.state.SetSpec(spec)
-	c.noteNeeds(t, needed)
+	ap.noteNeeds(t, needed)
 	if req.GetDownsampling() != nil {
-		c.noteDownsampling(t, downsampling)
+		ap.noteDownsampling(t, downsampling)
 	}
 	if !routine {
 		t.state.RememberAlter(fingerprint)
@@ -136,19 +136,19 @@ func (c *Catalog) alterTable(cmd *wire.Command, req *tampv1.AlterTableRequest) *
 		t.state.ForcedMerges = append(slices.Clip(kept), &wire.ForcedMerge{Cells: cells, Through: uint64(t.state.LastPosition)})
 	}
 	if t.state.DeletingPaused && !deletingPaused {
-		c.suspects.Insert(t.state.TableID)
+		ap.tables.suspects.Insert(t.state.TableID)
 	}
-	t.state.WasHandedOver = t.state.WasHandedOver || t.state.Exported && !exported && !t.state.Borrowed && c.Level() >= wire.Level4
+	t.state.WasHandedOver = t.state.WasHandedOver || t.state.Exported && !exported && !t.state.Borrowed && ap.Level() >= wire.Level4
 	t.state.MergingPaused, t.state.DeletingPaused, t.state.Exported = mergingPaused, deletingPaused, exported
-	c.notePacks(t, packsThrough)
+	ap.notePacks(t, packsThrough)
 	if req.Exported != nil && !exported {
-		c.endOldExport(t)
+		ap.holds.endOldExport(t)
 	}
-	c.unblockGarbage(t)
+	ap.tables.unblockGarbage(t)
 	if req.GetPolicy() != nil || req.MergingPaused != nil {
-		c.tableChanged(t)
+		ap.tableChanged(t)
 	} else if req.GetMerge() != nil {
-		c.observer.Forced(t, t.state.Widened(req.GetMerge()))
+		ap.observer.Forced(t, t.state.Widened(req.GetMerge()))
 	}
 	return &wire.Outcome{Table: t.Info(), TotalsLag: t.Tidying()}
 }

@@ -37,16 +37,16 @@ const (
 
 func init() {
 	register[*wire.Command_Backup]((*wire.Command).GetBackup, command[*wire.BackupStep]{
-		check: rules.CheckBackupStep, apply: (*Catalog).backupStep,
+		check: rules.CheckBackupStep, apply: (*applier).backupStep,
 		level: func(step *wire.BackupStep) uint32 {
 			if step.GetKind() == wire.BackupStep_KIND_LACK {
 				return wire.Level5
 			}
 			return 0
 		},
-		needs: func(c *Catalog, step *wire.BackupStep) {
+		needs: func(la *lookahead, step *wire.BackupStep) {
 			if step.Kind == wire.BackupStep_KIND_RELEASE {
-				c.needsOfRelease()
+				la.needsOfRelease()
 			}
 		},
 	})
@@ -93,64 +93,64 @@ func WithoutCounters(h *wire.BackupHold) *wire.BackupHold {
 
 // backupStep is safe against any delay or repetition: ids only rise, and states only move forward.
 // At worst a very late step makes one more backup, or keeps one.
-func (c *Catalog) backupStep(step *wire.BackupStep) *wire.Outcome {
-	if refusal := c.refuseBackupStep(step.Kind); refusal != nil {
+func (ap *applier) backupStep(step *wire.BackupStep) *wire.Outcome {
+	if refusal := ap.refuseBackupStep(step.Kind); refusal != nil {
 		return refusal
 	}
-	outcome := c.takeBackupStep(step)
+	outcome := ap.takeBackupStep(step)
 	if outcome.Refusal == nil {
-		outcome.Chain = c.chain.Chain
+		outcome.Chain = ap.history.chain.Chain
 	}
 	return outcome
 }
 
-func (c *Catalog) takeBackupStep(step *wire.BackupStep) *wire.Outcome {
-	b := c.backups.Change()
+func (ap *applier) takeBackupStep(step *wire.BackupStep) *wire.Outcome {
+	b := ap.holds.backups.Change()
 	switch step.Kind {
 	case wire.BackupStep_KIND_BEGIN:
-		return c.beginBackup(step)
+		return ap.beginBackup(step)
 	case wire.BackupStep_KIND_FOLLOW:
-		return c.followRegister(step)
+		return ap.followRegister(step)
 	case wire.BackupStep_KIND_START_SCHEDULE:
 		b.ScheduleMs = cmp.Or(b.ScheduleMs, step.WallMs)
 	case wire.BackupStep_KIND_FIRST_DATA:
 		if b.AttemptMs == 0 {
-			b.ScheduleMs = min(cmp.Or(b.ScheduleMs, step.WallMs), step.WallMs+firstBackupAfterMs-int64(c.Settings().GetBackupEveryMs()))
+			b.ScheduleMs = min(cmp.Or(b.ScheduleMs, step.WallMs), step.WallMs+firstBackupAfterMs-int64(ap.Settings().GetBackupEveryMs()))
 		}
 	case wire.BackupStep_KIND_RELEASE:
-		c.releaseKept()
+		ap.releaseKept()
 	case wire.BackupStep_KIND_LACK:
-		c.markLacking(step)
+		ap.markLacking(step)
 	case wire.BackupStep_KIND_EXPIRE:
-		for _, h := range PastTheCount(b, c.Settings(), step.Cluster) {
-			c.endBackup(h, wire.BackupState_BACKUP_STATE_EXPIRED)
+		for _, h := range PastTheCount(b, ap.Settings(), step.Cluster) {
+			ap.endBackup(h, wire.BackupState_BACKUP_STATE_EXPIRED)
 		}
 	case wire.BackupStep_KIND_UNKEEP:
 		if len(step.Uses.GetCopies()) > 0 && step.CopyUses != b.CopyUses {
 			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, LaterRestore)
 		}
 		named := slices.DeleteFunc(slices.Clone(b.Holds), func(h *wire.BackupHold) bool { return step.Id != 0 && !names(step, h) })
-		if step.Uses.GetExported() && c.Level() >= wire.Level4 && mayEndOtherExports(named, step.Uses) {
+		if step.Uses.GetExported() && ap.Level() >= wire.Level4 && mayEndOtherExports(named, step.Uses) {
 			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, `the backup may have other exports than yours, and "exported" would end them all. Say which to end: give "exports", with the time of each export that nothing reads any more`)
 		}
 		for _, h := range named {
 			h.Uses = withoutUses(h.Uses, step.Uses)
 		}
 	default:
-		return c.advanceBackup(step)
+		return ap.advanceBackup(step)
 	}
 	return &wire.Outcome{}
 }
 
 // refuseBackupStep keeps a shard from deciding what it could not settle, or would settle in a store that it is leaving.
-func (c *Catalog) refuseBackupStep(kind wire.BackupStep_Kind) *wire.Outcome {
+func (ap *applier) refuseBackupStep(kind wire.BackupStep_Kind) *wire.Outcome {
 	promises := []wire.BackupStep_Kind{wire.BackupStep_KIND_BEGIN, wire.BackupStep_KIND_COMPLETE, wire.BackupStep_KIND_KEEP, wire.BackupStep_KIND_DELETE, wire.BackupStep_KIND_LACK}
 	switch {
 	case !slices.Contains(promises, kind):
-	case !c.HasStore():
+	case !ap.HasStore():
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the cluster holds only metadata, so it has no store to back up to")
-	case !c.chain.MayDelete():
-		return c.refusalOfPhase()
+	case !ap.history.chain.MayDelete():
+		return ap.refusalOfPhase()
 	}
 	return nil
 }
@@ -159,8 +159,8 @@ func names(step *wire.BackupStep, h *wire.BackupHold) bool {
 	return h.Id != 0 && h.Id == step.Id && h.Cluster == step.Cluster
 }
 
-func (c *Catalog) beginBackup(step *wire.BackupStep) *wire.Outcome {
-	b := c.backups.Backups
+func (ap *applier) beginBackup(step *wire.BackupStep) *wire.Outcome {
+	b := ap.holds.backups.Backups
 	// Shards that began their epochs together share one backup. One that it misses asks again.
 	i := slices.IndexFunc(b.Holds, func(h *wire.BackupHold) bool {
 		return h.Request == step.Request || step.Epoch && h.Epoch && h.Id != 0 && h.State == wire.BackupState_BACKUP_STATE_RUNNING
@@ -170,7 +170,7 @@ func (c *Catalog) beginBackup(step *wire.BackupStep) *wire.Outcome {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the backup failed: %s", cmp.Or(b.Failure, ForgottenFailure))
 	case i >= 0:
 		return &wire.Outcome{Backup: WithoutCounters(b.Holds[i])}
-	case c.Fenced() || c.chain.GetStore() != nil:
+	case ap.Fenced() || ap.history.chain.GetStore() != nil:
 		return wire.Throttle(phaseRetryMs, "the store is being moved, and the new one would lack this backup")
 	case len(b.Holds) >= maxBackupHolds:
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "there are %d backups, which is the limit: delete some", maxBackupHolds)
@@ -178,13 +178,13 @@ func (c *Catalog) beginBackup(step *wire.BackupStep) *wire.Outcome {
 		b.AttemptMs = step.WallMs
 	}
 	b.LastId = max(b.LastId+1, uint64(step.WallMs))
-	h := c.tagBackup(&wire.BackupHold{Cluster: step.Cluster, Id: b.LastId, Request: step.Request, Epoch: step.Epoch})
+	h := ap.tagBackup(&wire.BackupHold{Cluster: step.Cluster, Id: b.LastId, Request: step.Request, Epoch: step.Epoch})
 	return &wire.Outcome{Backup: WithoutCounters(h)}
 }
 
 // advanceBackup applies a step that names one backup.
-func (c *Catalog) advanceBackup(step *wire.BackupStep) *wire.Outcome {
-	b, h := c.backups.Backups, &wire.BackupHold{State: wire.BackupState_BACKUP_STATE_EXPIRED}
+func (ap *applier) advanceBackup(step *wire.BackupStep) *wire.Outcome {
+	b, h := ap.holds.backups.Backups, &wire.BackupHold{State: wire.BackupState_BACKUP_STATE_EXPIRED}
 	if i := slices.IndexFunc(b.Holds, func(h *wire.BackupHold) bool { return names(step, h) }); i >= 0 {
 		h = b.Holds[i]
 	}
@@ -195,26 +195,26 @@ func (c *Catalog) advanceBackup(step *wire.BackupStep) *wire.Outcome {
 			b.ScheduleMs, b.Failure = b.AttemptMs, ""
 		}
 	case kind == wire.BackupStep_KIND_FAIL && running:
-		c.failBackup(h, step.Reason)
+		ap.failBackup(h, step.Reason)
 	case kind == wire.BackupStep_KIND_DISOWN && complete && h.Request == step.Request:
 		for i := range h.Parts {
 			h.Parts[i] = &wire.TagLink{}
 		}
 	case kind == wire.BackupStep_KIND_FORGET && !running && !complete:
-		c.endHolds(func(other *wire.BackupHold) bool { return other == h })
+		ap.endHolds(func(other *wire.BackupHold) bool { return other == h })
 	case kind == wire.BackupStep_KIND_KEEP && !complete:
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, `there is no such complete backup: see "tamp backup list"`)
 	case kind == wire.BackupStep_KIND_KEEP:
-		uses := c.withExports(h.Uses, step.Uses)
+		uses := ap.withExports(h.Uses, step.Uses)
 		if max(len(uses.GetClones()), len(uses.GetCopies()), len(uses.GetExports())) > maxBackupUses {
 			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the backup has %d uses of that kind, which is the limit", maxBackupUses)
 		}
-		if h.Uses = uses; len(step.Uses.GetCopies()) > 0 && c.Level() >= wire.Level4 {
+		if h.Uses = uses; len(step.Uses.GetCopies()) > 0 && ap.Level() >= wire.Level4 {
 			b.CopyUses++
 		}
 	case kind == wire.BackupStep_KIND_DELETE && (running || complete):
 		why := WhyKept(h.Uses, step.Delete)
-		if c.Level() >= wire.Level4 {
+		if ap.Level() >= wire.Level4 {
 			why = cmp.Or(why, WhyShared(withoutUses(h.Uses, step.Uses)))
 		}
 		if why != "" {
@@ -223,21 +223,21 @@ func (c *Catalog) advanceBackup(step *wire.BackupStep) *wire.Outcome {
 		if running {
 			b.Failure, b.FailedRequest = "it was deleted before it was complete", h.Request
 		}
-		c.endBackup(h, wire.BackupState_BACKUP_STATE_EXPIRED)
+		ap.endBackup(h, wire.BackupState_BACKUP_STATE_EXPIRED)
 	}
 	return &wire.Outcome{Backup: WithoutCounters(h)}
 }
 
 // failBackup follows a change.
-func (c *Catalog) failBackup(h *wire.BackupHold, reason string) {
-	c.backups.Failure, c.backups.FailedRequest = reason, h.Request
-	c.endBackup(h, wire.BackupState_BACKUP_STATE_FAILED)
+func (ap *applier) failBackup(h *wire.BackupHold, reason string) {
+	ap.holds.backups.Failure, ap.holds.backups.FailedRequest = reason, h.Request
+	ap.endBackup(h, wire.BackupState_BACKUP_STATE_FAILED)
 }
 
 // endBackup ends a backup's hold, unless it has objects of its own, which must go first.
-func (c *Catalog) endBackup(h *wire.BackupHold, state wire.BackupState) {
+func (ap *applier) endBackup(h *wire.BackupHold, state wire.BackupState) {
 	if h.State = state; !h.OldLayout {
-		c.endHolds(func(other *wire.BackupHold) bool { return other == h })
+		ap.endHolds(func(other *wire.BackupHold) bool { return other == h })
 	}
 }
 
@@ -262,10 +262,10 @@ func PastTheCount(b *wire.Backups, settings *tampv1.Settings, chain uint64) (pas
 }
 
 // followRegister takes a view of the register, which may be old.
-func (c *Catalog) followRegister(step *wire.BackupStep) *wire.Outcome {
-	b := c.backups.Backups
-	if c.shard != BackupShard {
-		c.endHolds(func(h *wire.BackupHold) bool {
+func (ap *applier) followRegister(step *wire.BackupStep) *wire.Outcome {
+	b := ap.holds.backups.Backups
+	if ap.shard != BackupShard {
+		ap.endHolds(func(h *wire.BackupHold) bool {
 			i, found := slices.BinarySearchFunc(step.Holds, h.Id, func(other *wire.BackupHold, id uint64) int { return cmp.Compare(other.Id, id) })
 			if found && step.Holds[i].State != wire.BackupState_BACKUP_STATE_RUNNING {
 				h.State = wire.BackupState_BACKUP_STATE_COMPLETE
@@ -274,25 +274,25 @@ func (c *Catalog) followRegister(step *wire.BackupStep) *wire.Outcome {
 		})
 		for _, h := range step.Holds {
 			if h.State == wire.BackupState_BACKUP_STATE_RUNNING && (h.Id > b.LastId || step.Again && !hasTag(b, h)) {
-				c.tagBackup(h)
+				ap.tagBackup(h)
 			}
 		}
 		b.LastId = max(b.LastId, step.Id)
 	}
-	return &wire.Outcome{Tags: c.answerRegister(step.Holds)}
+	return &wire.Outcome{Tags: ap.answerRegister(step.Holds)}
 }
 
 // answerRegister returns a shard's tags of the backups that are running, and the complete backups whose part it does not hold.
 // It goes by the register's states, since a takeover in a bucket that two histories were copied into may give the shards different ones.
-func (c *Catalog) answerRegister(register []*wire.BackupHold) (tags []*wire.BackupHold) {
+func (ap *applier) answerRegister(register []*wire.BackupHold) (tags []*wire.BackupHold) {
 	tagged := map[[2]uint64]*wire.BackupHold{}
-	for _, h := range c.backups.Holds {
+	for _, h := range ap.holds.backups.Holds {
 		tagged[[2]uint64{h.Id, h.Request}] = h
 	}
 	for _, h := range register {
 		switch own := tagged[[2]uint64{h.Id, h.Request}]; {
 		case h.State == wire.BackupState_BACKUP_STATE_RUNNING && own != nil:
-			own = c.describeTag(own)
+			own = ap.history.describeTag(own)
 			own.State = h.State
 			tags = append(tags, own)
 		case h.State == wire.BackupState_BACKUP_STATE_COMPLETE && !h.OldLayout && !holdsPart(own, h.At):
@@ -302,16 +302,16 @@ func (c *Catalog) answerRegister(register []*wire.BackupHold) (tags []*wire.Back
 	return tags
 }
 
-func (c *Catalog) describeBackups(s *tampv1.ShardStatus) {
-	s.BackupFiles = uint64(c.gauges.kept)
-	if c.shard != BackupShard {
+func (hs *holdSet) describeBackups(s *tampv1.ShardStatus) {
+	s.BackupFiles = uint64(hs.gauges.kept)
+	if hs.shard != BackupShard {
 		return
 	}
-	s.BackupFailure = c.backups.Failure
-	if from := c.backups.ScheduleMs; from > 0 {
-		s.BackupDueUnixMs = uint64(from) + c.Settings().GetBackupEveryMs()
+	s.BackupFailure = hs.backups.Failure
+	if from := hs.backups.ScheduleMs; from > 0 {
+		s.BackupDueUnixMs = uint64(from) + hs.Settings().GetBackupEveryMs()
 	}
-	for _, h := range c.backups.Holds {
+	for _, h := range hs.backups.Holds {
 		if h.State == wire.BackupState_BACKUP_STATE_COMPLETE && !h.Epoch {
 			s.BackupUnixMs = max(s.BackupUnixMs, h.Id)
 		}

@@ -40,29 +40,29 @@ func stepOf(kind wire.BackupStep_Kind, number uint64) *wire.Command {
 func linkName(count uint64) string { return fmt.Sprintf("turn-%08x", count) }
 
 func (c *backedUp) ofChain(step *wire.ChainStep) *wire.Command {
-	step.Tenure = c.Chain().GetTenure()
+	step.Tenure = c.Reader().Chain().GetTenure()
 	return &wire.Command{Op: &wire.Command_Chain{Chain: step}}
 }
 
 // cutAfter names the next link, when the store's head is another.
 func (c *backedUp) cutAfter(parent, head string) *wire.Command {
-	return c.ofChain(&wire.ChainStep{Step: &wire.ChainStep_Cut{Cut: &wire.Cut{Name: linkName(c.Chain().Next()), Parent: parent, Head: head}}})
+	return c.ofChain(&wire.ChainStep{Step: &wire.ChainStep_Cut{Cut: &wire.Cut{Name: linkName(c.Reader().Chain().Next()), Parent: parent, Head: head}}})
 }
 
 // cutNext names a link whose every ancestor was written.
 func (c *backedUp) cutNext() *wire.Command {
-	return c.cutAfter(c.Chain().LastNamed(), c.Chain().LastNamed())
+	return c.cutAfter(c.Reader().Chain().LastNamed(), c.Reader().Chain().LastNamed())
 }
 
 // backUp returns the commands of an entry, at whose end a new backup has the state.
 func (c *backedUp) backUp() []*wire.Command {
-	id := c.Backups().LastId + 1
+	id := c.Reader().Backups().LastId + 1
 	return []*wire.Command{stepOf(wire.BackupStep_KIND_BEGIN, id), stepOf(wire.BackupStep_KIND_COMPLETE, id), c.cutNext()}
 }
 
 func (c *backedUp) end(number uint64) (longest time.Duration) {
 	c.do(stepOf(wire.BackupStep_KIND_DELETE, number))
-	for c.Backups().ReleaseFrom != 0 {
+	for c.Reader().Backups().ReleaseFrom != 0 {
 		start := time.Now()
 		c.do(stepOf(wire.BackupStep_KIND_RELEASE, 0))
 		longest = max(longest, time.Since(start))
@@ -99,7 +99,7 @@ func (c *backedUp) beginJob(positions []Position) *wire.Command {
 
 func liveIn(c *Catalog) (paths map[string]bool, positions []Position) {
 	paths = map[string]bool{}
-	listing.Runs(c.TableByID(rules.MaxShards).Image(), &tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
+	listing.Runs(c.Reader().TableByID(rules.MaxShards).Image(), &tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
 		paths[run.Files[0].Path], positions = true, append(positions, Position(run.Position))
 		return true
 	})
@@ -134,7 +134,7 @@ func TestExactlyTheFilesThatBackupsNameAreKept(t *testing.T) {
 				c.Apply(&wire.Entry{Commands: someResults()})
 			case n == 8:
 				// Results on both sides of the begin share its entry, and so do others that of its cut.
-				number := c.Backups().LastId + 1
+				number := c.Reader().Backups().LastId + 1
 				c.do(slices.Concat(someResults(), []*wire.Command{stepOf(wire.BackupStep_KIND_BEGIN, number)}, someResults())...)
 				c.Catalog = reloaded(t, c.Catalog)
 				c.do(slices.Concat(someResults(), []*wire.Command{c.cutNext()}, someResults())...)
@@ -144,7 +144,7 @@ func TestExactlyTheFilesThatBackupsNameAreKept(t *testing.T) {
 				c.do(stepOf(wire.BackupStep_KIND_COMPLETE, number))
 			case step%2 == 0:
 				// A backup that fails in the entry that began it must not hide the holds before it.
-				number := c.Backups().LastId + 1
+				number := c.Reader().Backups().LastId + 1
 				c.do(slices.Concat([]*wire.Command{stepOf(wire.BackupStep_KIND_BEGIN, number), stepOf(wire.BackupStep_KIND_FAIL, number)}, someResults())...)
 				c.Apply(&wire.Entry{Commands: someResults()})
 				c.end(number)
@@ -155,7 +155,7 @@ func TestExactlyTheFilesThatBackupsNameAreKept(t *testing.T) {
 			}
 			c.Catalog = reloaded(t, c.Catalog)
 
-			table, want, kept := c.TableByID(rules.MaxShards), map[string]bool{}, map[string]bool{}
+			table, want, kept := c.Reader().TableByID(rules.MaxShards), map[string]bool{}, map[string]bool{}
 			live, _ := liveIn(c.Catalog)
 			for _, paths := range named {
 				maps.Copy(want, paths)
@@ -169,7 +169,7 @@ func TestExactlyTheFilesThatBackupsNameAreKept(t *testing.T) {
 			}
 			// Nothing is collected here, so a file that the table has forgotten has leaked.
 			maps.Copy(everLive, live)
-			if lost := collect.NewSweep(c.Sweep([]TableID{rules.MaxShards})).Orphans(slices.Collect(maps.Keys(everLive))); len(lost) > 0 {
+			if lost := collect.NewSweep(c.Reader().Sweep([]TableID{rules.MaxShards})).Orphans(slices.Collect(maps.Keys(everLive))); len(lost) > 0 {
 				t.Fatalf("seed %d, step %d: %v are neither live, kept nor garbage", seed, step, lost)
 			}
 		}
@@ -180,7 +180,7 @@ func TestExactlyTheFilesThatBackupsNameAreKept(t *testing.T) {
 }
 
 func TestALateViewOfTheRegisterNeitherRevivesNorEndsAHold(t *testing.T) {
-	register, follower := newBackedUp(), &backedUp{Catalog: New(1, 1, newBackedUp().Settings())}
+	register, follower := newBackedUp(), &backedUp{Catalog: New(1, 1, newBackedUp().Reader().Settings())}
 	var views []*wire.Command
 	for _, step := range []*wire.Command{
 		stepOf(wire.BackupStep_KIND_BEGIN, 1), stepOf(wire.BackupStep_KIND_FAIL, 1), stepOf(wire.BackupStep_KIND_COMPLETE, 1),
@@ -189,14 +189,14 @@ func TestALateViewOfTheRegisterNeitherRevivesNorEndsAHold(t *testing.T) {
 		stepOf(wire.BackupStep_KIND_FAIL, 2), stepOf(wire.BackupStep_KIND_FORGET, 2),
 	} {
 		register.do(step)
-		views = append(views, &wire.Command{Op: &wire.Command_Backup{Backup: FollowStep(register.Backups())}})
+		views = append(views, &wire.Command{Op: &wire.Command_Backup{Backup: FollowStep(register.Reader().Backups())}})
 	}
 	for _, view := range slices.Concat(views, views) {
 		follower.do(view)
 	}
 	follower.do(views[0])
 	for _, c := range []*backedUp{register, follower} {
-		if holds := c.Backups().Holds; len(holds) != 1 || holds[0].Id != 2 || holds[0].State != wire.BackupState_BACKUP_STATE_COMPLETE {
+		if holds := c.Reader().Backups().Holds; len(holds) != 1 || holds[0].Id != 2 || holds[0].State != wire.BackupState_BACKUP_STATE_COMPLETE {
 			t.Errorf("holds %v, want only backup 2, complete", holds)
 		}
 	}
@@ -233,19 +233,19 @@ func TestABackupFromBeforeAnUndoHoldsObjectsThatAreImportedAgain(t *testing.T) {
 	importInto := func(table *Table) {
 		c.do(&wire.Command{Op: &wire.Command_Import{Import: &tampv1.ImportRequest{Table: "t", Id: uint64(table.ID()), Runs: []*tampv1.Run{oldRun(0)}}}})
 	}
-	first := c.Table("t")
+	first := c.Reader().Table("t")
 	spec := first.Spec()
 	importInto(first)
 	c.do(c.backUp()...)
 	c.do(&wire.Command{Op: &wire.Command_Import{Import: &tampv1.ImportRequest{Table: "t", Id: uint64(first.ID()), Undo: true}}})
 	c.do(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: spec}}})
-	importInto(c.Table("t"))
+	importInto(c.Reader().Table("t"))
 	c.do(&wire.Command{Op: &wire.Command_AlterTable{AlterTable: &tampv1.AlterTableRequest{Table: "t", Drop: &tampv1.Cells{}}}})
-	if c.finishTidying(); c.Table("t") == first || c.GarbageFiles() != 0 {
-		t.Fatalf("beside the backup, there are %d files of garbage", c.GarbageFiles())
+	if c.finishTidying(); c.Reader().Table("t") == first || c.Reader().GarbageFiles() != 0 {
+		t.Fatalf("beside the backup, there are %d files of garbage", c.Reader().GarbageFiles())
 	}
-	if c.end(1); c.GarbageFiles() != 1 {
-		t.Errorf("once it is gone, there are %d files of garbage", c.GarbageFiles())
+	if c.end(1); c.Reader().GarbageFiles() != 1 {
+		t.Errorf("once it is gone, there are %d files of garbage", c.Reader().GarbageFiles())
 	}
 }
 
@@ -265,17 +265,17 @@ func TestAnExportedTableLosesNoCellOrFile(t *testing.T) {
 			}
 		}
 	}
-	if files := c.Table("t").Info().GetFiles(); files != 1 {
+	if files := c.Reader().Table("t").Info().GetFiles(); files != 1 {
 		t.Errorf("the table has %d files", files)
 	}
 }
 
 // A takeover in a bucket that two histories were copied into can leave the register behind its follower.
 func TestAShardGivesItsPartOfABackupThatOnlyAnotherRegisterCompleted(t *testing.T) {
-	register, follower := newBackedUp(), &backedUp{Catalog: New(1, 1, newBackedUp().Settings())}
+	register, follower := newBackedUp(), &backedUp{Catalog: New(1, 1, newBackedUp().Reader().Settings())}
 	view := func(kind wire.BackupStep_Kind) *wire.Command {
 		register.do(stepOf(kind, 1))
-		return &wire.Command{Op: &wire.Command_Backup{Backup: FollowStep(register.Backups())}}
+		return &wire.Command{Op: &wire.Command_Backup{Backup: FollowStep(register.Reader().Backups())}}
 	}
 	running, complete := view(wire.BackupStep_KIND_BEGIN), view(wire.BackupStep_KIND_COMPLETE)
 	follower.do(running, follower.cutNext())

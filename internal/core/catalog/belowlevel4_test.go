@@ -25,18 +25,18 @@ func knownBelowLevel4(t *testing.T, what string, shows func(level uint32) bool) 
 func TestKnownBugBelowLevel4AFoldOutlastsALongerAge(t *testing.T) {
 	knownBelowLevel4(t, "a cell is folded that the new age spares", func(level uint32) bool {
 		c := New(0, 1, nil)
-		c.cluster.Level = level
+		c.state.cluster.Level = level
 		applyLines(t, addOldRuns(t, c, "1, 2"), `alter_table {table: "t" id: 64 revision: 1 downsampling {age_seconds: 9 before: 999999997 transform: "x"}}`)
-		return len(c.Merges()) > 0
+		return len(c.Reader().Merges()) > 0
 	})
 }
 
 func TestKnownBugBelowLevel4ATableWithNoRowsKeepsItsEarlierJoins(t *testing.T) {
 	knownBelowLevel4(t, "a backfill goes to a joined cell", func(level uint32) bool {
 		c := withAPass(t, "before: 100")
-		c.cluster.Level = level
+		c.state.cluster.Level = level
 		applyLines(t, c, `alter_table {table: "t" id: 64 revision: 1 joining {}}`)
-		_, length := c.Table("t").HomeOf(Cell{Window: 55})
+		_, length := c.Reader().Table("t").HomeOf(Cell{Window: 55})
 		return length != 0
 	})
 }
@@ -44,11 +44,11 @@ func TestKnownBugBelowLevel4ATableWithNoRowsKeepsItsEarlierJoins(t *testing.T) {
 func TestKnownBugBelowLevel4ADroppedCopyForgetsItsSource(t *testing.T) {
 	knownBelowLevel4(t, "a restore of the source hears of no deletion", func(level uint32) bool {
 		c := newBackedUp()
-		c.cluster.Level = level
-		source, list := c.byName["t"], &tampv1.DeletionList{}
+		c.state.cluster.Level = level
+		source, list := c.state.tables.byName["t"], &tampv1.DeletionList{}
 		c.act(t, "remake fill delete finish unmake")
 		raiseToLevel4(c.Catalog)
-		AddCopies(list, "another", source, c.Copies())
+		AddCopies(list, "another", source, c.Reader().Copies())
 		return len(list.OfSuccessors) == 0
 	})
 }

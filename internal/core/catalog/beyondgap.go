@@ -41,15 +41,15 @@ func (p *LaterPromises) Add(data []byte) error {
 }
 
 // KeepLater is for a state that a takeover has loaded, and is about to log.
-func (c *Catalog) KeepLater(p *LaterPromises) {
-	c.entries++
+func (off *Offline) KeepLater(p *LaterPromises) {
+	off.entries++
 	for _, name := range p.revoked {
-		c.credentials.Revoke(name)
+		off.credentials.Revoke(name)
 	}
 	for _, digest := range p.digests {
-		c.credentials.RevokeDigest(digest)
+		off.credentials.RevokeDigest(digest)
 	}
 	for _, name := range p.exported {
-		c.alterTable(nil, &tampv1.AlterTableRequest{Table: name, Exported: new(true), DeletingPaused: new(true)})
+		off.applier.alterTable(nil, &tampv1.AlterTableRequest{Table: name, Exported: new(true), DeletingPaused: new(true)})
 	}
 }

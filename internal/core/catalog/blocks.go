@@ -42,10 +42,10 @@ type block struct {
 
 func init() {
 	register[*wire.Command_TakeBlock]((*wire.Command).GetTakeBlock, command[*tampv1.TakeBlockRequest]{
-		gate:  (*Catalog).RefuseWrite,
+		gate:  (*shardState).RefuseWrite,
 		check: rules.CheckTakeBlock, shard: (*tampv1.TakeBlockRequest).GetShard, frequent: true, grows: true,
-		applyAs: func(c *Catalog, cmd *wire.Command, req *tampv1.TakeBlockRequest) *wire.Outcome {
-			return c.takeBlock(cmd.GetOwner(), req)
+		applyAs: func(ap *applier, cmd *wire.Command, req *tampv1.TakeBlockRequest) *wire.Outcome {
+			return ap.leases.takeBlock(cmd.GetOwner(), req)
 		},
 	})
 }
@@ -102,54 +102,54 @@ func (s *blockSet) count(b *block, tokens int) {
 }
 
 // UnspentTokens returns how many tokens of blocks may yet begin an ingest: in all, and of one owner.
-func (c *Catalog) UnspentTokens(owner uint64) (all, ofOwner int) {
-	return c.blocks.unspent, c.blocks.byOwner.Get(owner)
+func (rd *Reader) UnspentTokens(owner uint64) (all, ofOwner int) {
+	return rd.leases.blocks.unspent, rd.leases.blocks.byOwner.Get(owner)
 }
 
-// Epoch changes whenever what a holder of blocks remembers of this shard's tables may have become wrong.
-func (c *Catalog) Epoch() uint64 { return c.epoch }
+// CacheVersion changes whenever what a holder of blocks remembers of this shard's tables may have become wrong.
+func (rd *Reader) CacheVersion() uint64 { return rd.leases.cacheVersion }
 
 // KeptOpenBy returns the counter whose expiry would close a token: its block's if it is unspent, and otherwise its own.
-func (c *Catalog) KeptOpenBy(counter uint64) uint64 {
-	if b := c.blocks.find(counter); b != nil && c.isUnspent(counter) {
+func (rd *Reader) KeptOpenBy(counter uint64) uint64 {
+	if b := rd.leases.blocks.find(counter); b != nil && rd.leases.isUnspent(counter) {
 		return b.counter
 	}
 	return counter
 }
 
 // isUnspent is for a counter in an open block.
-func (c *Catalog) isUnspent(counter uint64) bool {
-	return c.leases.find(counter) == nil && c.verdicts.lookUp(counter).end() == endUnknown
+func (lb *leaseBook) isUnspent(counter uint64) bool {
+	return lb.open.find(counter) == nil && lb.verdicts.lookUp(counter).end() == endUnknown
 }
 
-func (c *Catalog) takeBlock(owner uint64, req *tampv1.TakeBlockRequest) *wire.Outcome {
-	if req.GetShard() != c.shard {
+func (lb *leaseBook) takeBlock(owner uint64, req *tampv1.TakeBlockRequest) *wire.Outcome {
+	if req.GetShard() != lb.shard {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, "the cluster has no shard %d", req.GetShard())
 	}
-	durationMs := int64(c.Settings().GetLeaseMs())
+	durationMs := int64(lb.Settings().GetLeaseMs())
 	b := &block{
-		counter: c.lastCounter + 1, tokens: req.GetCount(), unspent: req.GetCount(),
-		owner: owner, durationMs: durationMs, deadlineMs: c.timeMs + blockLeases*durationMs, capabilities: req.GetCapabilities(),
+		counter: lb.lastCounter + 1, tokens: req.GetCount(), unspent: req.GetCount(),
+		owner: owner, durationMs: durationMs, deadlineMs: lb.timeMs + blockLeases*durationMs, capabilities: req.GetCapabilities(),
 	}
-	c.lastCounter += 1 + uint64(b.tokens)
-	c.blocks.add(b)
+	lb.lastCounter += 1 + uint64(b.tokens)
+	lb.blocks.add(b)
 	return &wire.Outcome{Lease: &tampv1.Lease{
-		Token:      &tampv1.Token{Incarnation: c.Incarnation(), Shard: c.shard, Counter: b.counter},
-		DurationMs: uint64(durationMs), BlockTokens: b.tokens, Store: c.Settings().GetStore(),
+		Token:      &tampv1.Token{Incarnation: lb.Incarnation(), Shard: lb.shard, Counter: b.counter},
+		DurationMs: uint64(durationMs), BlockTokens: b.tokens, Store: lb.Settings().GetStore(),
 	}}
 }
 
 // leaseOfUnspent returns an unspent token as a lease that is in no index, and lasts until the next call.
 // If the token can begin no ingest in its table, it closes the token and returns the answer instead.
-func (c *Catalog) leaseOfUnspent(b *block, owner uint64, token wire.Token) (*lease, *wire.Outcome) {
+func (ap *applier) leaseOfUnspent(b *block, owner uint64, token wire.Token) (*lease, *wire.Outcome) {
 	if wire.CredentialOf(b.owner) != owner {
 		return nil, notOwner()
 	}
 	if token.Counter == b.counter || token.Table == 0 {
 		return nil, invalid("the token is a block's own, or is from a block and names no table")
 	}
-	t := c.table(token.Table)
-	c.spending = lease{counter: token.Counter, kind: wire.LeaseKind_LEASE_KIND_INGEST, table: t, owner: b.owner, block: b}
+	t := ap.tables.table(token.Table)
+	ap.spending = lease{counter: token.Counter, kind: wire.LeaseKind_LEASE_KIND_INGEST, table: t, owner: b.owner, block: b}
 	var reason string
 	switch {
 	case t == nil || t.state.Dropped:
@@ -158,108 +158,108 @@ func (c *Catalog) leaseOfUnspent(b *block, owner uint64, token wire.Token) (*lea
 		reason = "the table's format options have changed since the ingest's files were written"
 	default:
 		if reason = cmp.Or(t.state.NoWrites(), t.state.UnfitWriter(b.capabilities)); reason == "" {
-			return &c.spending, nil
+			return &ap.spending, nil
 		}
 	}
-	c.verdicts.record(token.Counter, lateVerdict, c.timeMs)
-	c.waste.add(b.owner, 1)
-	c.spend(b)
-	if t != nil || c.forgotten(token.Table) {
-		c.suspects.Insert(token.Table)
+	ap.leases.verdicts.record(token.Counter, lateVerdict, ap.timeMs)
+	ap.leases.waste.add(b.owner, 1)
+	ap.spend(b)
+	if t != nil || ap.tables.forgotten(token.Table) {
+		ap.tables.suspects.Insert(token.Table)
 	}
 	return nil, verdictOutcome(tampv1.VerdictKind_VERDICT_KIND_LATE, 0, reason)
 }
 
 // keepOpen returns an ordinary lease in place of one from leaseOfUnspent. Any other it returns as it is.
-func (c *Catalog) keepOpen(l *lease) *lease {
+func (ap *applier) keepOpen(l *lease) *lease {
 	b := l.block
 	if b == nil {
 		return l
 	}
 	kept := &lease{
 		counter: l.counter, kind: l.kind, table: l.table, owner: l.owner,
-		durationMs: b.durationMs, deadlineMs: c.timeMs + b.durationMs, progressMs: c.timeMs,
+		durationMs: b.durationMs, deadlineMs: ap.timeMs + b.durationMs, progressMs: ap.timeMs,
 	}
-	c.addLease(kept)
-	c.spend(b)
+	ap.leases.addLease(kept)
+	ap.spend(b)
 	return kept
 }
 
 // spend follows the end of a token's being unspent.
-func (c *Catalog) spend(b *block) {
+func (ap *applier) spend(b *block) {
 	b.unspent--
-	c.blocks.count(b, -1)
+	ap.leases.blocks.count(b, -1)
 	if b.unspent == 0 {
-		c.closeBlock(b)
+		ap.closeBlock(b)
 	}
 }
 
 // closeBlock ends a block, and with it the tokens that are still unspent.
-func (c *Catalog) closeBlock(b *block) {
+func (ap *applier) closeBlock(b *block) {
 	if b.unspent > 0 {
-		c.waste.add(b.owner, int(b.unspent))
+		ap.leases.waste.add(b.owner, int(b.unspent))
 		var first, last uint64
-		for counter := range c.unspentOf(b) {
-			c.verdicts.record(counter, lateVerdict, c.timeMs)
+		for counter := range ap.leases.unspentOf(b) {
+			ap.leases.verdicts.record(counter, lateVerdict, ap.timeMs)
 			first, last = cmp.Or(first, counter), counter
 		}
-		c.noteLapse(first, last+1)
+		ap.noteLapse(first, last+1)
 	}
-	c.verdicts.record(b.counter, lateVerdict, c.timeMs)
-	s := &c.blocks
+	ap.leases.verdicts.record(b.counter, lateVerdict, ap.timeMs)
+	s := &ap.leases.blocks
 	s.count(b, -int(b.unspent))
 	s.byCounter.Delete(b.counter)
 	s.byDeadline.Delete(table.TimedID{TimeMs: b.deadlineMs, ID: b.counter})
 	s.recent = nil
 }
 
-func (c *Catalog) closeAllBlocks() {
-	for _, b := range c.blocks.byCounter.Values() {
-		c.closeBlock(b)
+func (ap *applier) closeAllBlocks() {
+	for _, b := range ap.leases.blocks.byCounter.Values() {
+		ap.closeBlock(b)
 	}
 }
 
 // releaseBlock reports whether a token was an open block's own, and if so returns the answer.
-func (c *Catalog) releaseBlock(owner uint64, token *tampv1.Token) (*wire.Outcome, bool) {
-	b, open := c.blocks.byCounter.Get(token.GetCounter())
+func (ap *applier) releaseBlock(owner uint64, token *tampv1.Token) (*wire.Outcome, bool) {
+	b, open := ap.leases.blocks.byCounter.Get(token.GetCounter())
 	switch {
-	case !open || token.GetIncarnation() != c.Incarnation() || token.GetShard() != c.shard:
+	case !open || token.GetIncarnation() != ap.Incarnation() || token.GetShard() != ap.shard:
 		return nil, false
 	case wire.CredentialOf(b.owner) != owner:
 		return notOwner(), true
 	}
-	c.closeBlock(b)
+	ap.closeBlock(b)
 	return lateVerdict.outcome(), true
 }
 
 // unspentOf yields the counters of a block's unspent tokens.
-func (c *Catalog) unspentOf(b *block) func(yield func(uint64) bool) {
+func (lb *leaseBook) unspentOf(b *block) func(yield func(uint64) bool) {
 	return func(yield func(uint64) bool) {
 		for counter := b.counter + 1; b.covers(counter); counter++ {
-			if c.isUnspent(counter) && !yield(counter) {
+			if lb.isUnspent(counter) && !yield(counter) {
 				return
 			}
 		}
 	}
 }
 
-func (c *Catalog) countUnspent(b *block) (n int) {
-	for range c.unspentOf(b) {
+func (lb *leaseBook) countUnspent(b *block) (n int) {
+	for range lb.unspentOf(b) {
 		n++
 	}
 	return n
 }
 
-func (c *Catalog) openTokens() (o table.OpenTokens) {
-	for l := range c.leases.all {
+func (ss *shardState) openTokens() (o table.OpenTokens) {
+	for l := range ss.leases.open.all {
 		if l.kind != wire.LeaseKind_LEASE_KIND_PIN {
 			o.Leases = append(o.Leases, l.counter)
 		}
 	}
-	o.Leases = slices.AppendSeq(o.Leases, c.stagedTokens)
+	o.Leases = slices.AppendSeq(o.Leases, ss.jobs.stagedTokens)
 	slices.Sort(o.Leases)
-	c.blocks.byCounter.Scan(func(_ uint64, b *block) bool {
-		for counter := range c.unspentOf(b) {
+	ss.leases.blocks.byCounter.Scan(func(_ uint64, b *block) bool {
+		for counter := range ss.leases.unspentOf(b) {
 			if n := len(o.Unspent); n > 0 && o.Unspent[n-1] == counter {
 				o.Unspent[n-1]++
 			} else {
@@ -291,33 +291,33 @@ func (s *blockSet) save() (saved []*wire.SavedBlock) {
 }
 
 // loadBlocks follows the loading of leases and verdicts.
-func (c *Catalog) loadBlocks(blocks []*wire.SavedBlock) error {
+func (lb *leaseBook) loadBlocks(blocks []*wire.SavedBlock) error {
 	for _, saved := range blocks {
 		b := &block{
 			counter: saved.GetCounter(), tokens: min(saved.GetTokens(), rules.MaxBlockTokens), owner: saved.GetOwner(),
 			durationMs: saved.GetDurationMs(), deadlineMs: saved.GetDeadlineMs(), capabilities: saved.GetCapabilities(),
 		}
-		if b.counter >= c.lastCounter || c.lastCounter-b.counter < uint64(b.tokens) || c.lastCounter == math.MaxUint64 {
+		if b.counter >= lb.lastCounter || lb.lastCounter-b.counter < uint64(b.tokens) || lb.lastCounter == math.MaxUint64 {
 			return fmt.Errorf("block %d has tokens that were never issued", b.counter)
 		}
-		b.unspent = uint32(c.countUnspent(b))
-		c.blocks.add(b)
+		b.unspent = uint32(lb.countUnspent(b))
+		lb.blocks.add(b)
 	}
 	return nil
 }
 
-func (c *Catalog) checkBlocks() (err error) {
+func (lb *leaseBook) checkBlocks() (err error) {
 	total := 0
-	c.blocks.byCounter.Scan(func(_ uint64, b *block) bool {
-		unspent := c.countUnspent(b)
+	lb.blocks.byCounter.Scan(func(_ uint64, b *block) bool {
+		unspent := lb.countUnspent(b)
 		total += unspent
 		if unspent == 0 || unspent != int(b.unspent) {
 			err = fmt.Errorf("block %d has %d unspent tokens, but counts %d", b.counter, unspent, b.unspent)
 		}
 		return err == nil
 	})
-	if err == nil && (total != c.blocks.unspent || c.blocks.byCounter.Len() != c.blocks.byDeadline.Len()) {
-		err = fmt.Errorf("the blocks have %d unspent tokens, but count %d, or their indexes differ", total, c.blocks.unspent)
+	if err == nil && (total != lb.blocks.unspent || lb.blocks.byCounter.Len() != lb.blocks.byDeadline.Len()) {
+		err = fmt.Errorf("the blocks have %d unspent tokens, but count %d, or their indexes differ", total, lb.blocks.unspent)
 	}
 	return err
 }

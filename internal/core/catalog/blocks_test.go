@@ -25,8 +25,8 @@ func TestABackupHoldsOnlyTheTokensOfABlockThatHadCommitted(t *testing.T) {
 	c.do(c.backUp()...)
 	c.do(resultOf(tokens[0], 1, 1))
 	c.do(dropOf(c, &tampv1.Cells{MaxWindow: new(int64(0))}))
-	if state := reloaded(t, c.Catalog); state.gauges.kept != 1 || state.GarbageFiles() != 1 {
-		t.Errorf("%d files are kept for the backup and %d are garbage, not one each", state.gauges.kept, state.GarbageFiles())
+	if state := reloaded(t, c.Catalog); state.state.gauges.kept != 1 || state.Reader().GarbageFiles() != 1 {
+		t.Errorf("%d files are kept for the backup and %d are garbage, not one each", state.state.gauges.kept, state.Reader().GarbageFiles())
 	}
 }
 
@@ -40,7 +40,7 @@ func TestABackupKeepsUnspentTokensAsRanges(t *testing.T) {
 		}
 	}
 	c.do(c.backUp()...)
-	hold := reloaded(t, c.Catalog).Backups().GetHolds()[0]
+	hold := reloaded(t, c.Catalog).Reader().Backups().GetHolds()[0]
 	for i, lease := range tokens {
 		if got := table.CommittedBefore(hold, lease.GetToken().GetCounter()); got != spent[i] {
 			t.Errorf("the backup names the files of token %d: %v", i, got)
@@ -68,7 +68,7 @@ func TestVerdictsOutlastTheirBlock(t *testing.T) {
 		t.Errorf("while the block is open, a retry got %v", got)
 	}
 	c.do(resultOf(tokens[len(tokens)-1], 1, 1))
-	if got := again(31_000); got != tampv1.VerdictKind_VERDICT_KIND_TOO_OLD || c.HasDeadline() {
+	if got := again(31_000); got != tampv1.VerdictKind_VERDICT_KIND_TOO_OLD || c.Reader().HasDeadline() {
 		t.Errorf("once it is spent, a retry got %v", got)
 	}
 }

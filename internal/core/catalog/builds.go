@@ -31,8 +31,8 @@ func (l *buildList) number(name string) uint64 {
 }
 
 // numberBuild returns the number by which a new run of a table names a build.
-func (c *Catalog) numberBuild(t *Table, name string) uint64 {
-	l := &c.builds
+func (ap *applier) numberBuild(t *Table, name string) uint64 {
+	l := &ap.builds
 	if l.recent == table.NoBuild || l.names[l.recent-1] != name {
 		l.recent = l.number(name)
 	}

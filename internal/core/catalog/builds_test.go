@@ -16,7 +16,7 @@ func TestARunNamesItsBuildAcrossASnapshot(t *testing.T) {
 	churn(t, c, 6)
 	for _, c := range []*Catalog{c, reloaded(t, c)} {
 		var builds []string
-		listing.Runs(c.Table("t").Image(), &tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
+		listing.Runs(c.Reader().Table("t").Image(), &tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
 			builds = append(builds, run.GetBuild())
 			return true
 		})
@@ -48,7 +48,7 @@ func TestAGrantPlannedBeforeABlockIsRefusedAfterIt(t *testing.T) {
 		change := &tampv1.Settings{Blocked: &tampv1.BuildList{Builds: step.blocked}}
 		applyOne(c, &wire.Command{Op: &wire.Command_Configure{Configure: &tampv1.ConfigureRequest{Settings: change}}})
 		c = reloaded(t, c)
-		grant := &wire.Grant{Table: uint64(c.Table("t").ID()), Positions: []uint64{1, 2}, Call: 9, Build: "bad"}
+		grant := &wire.Grant{Table: uint64(c.Reader().Table("t").ID()), Positions: []uint64{1, 2}, Call: 9, Build: "bad"}
 		o := c.Apply(&wire.Entry{Commands: []*wire.Command{{Op: &wire.Command_Grant{Grant: grant}}}})[0]
 		if (o.GetLease() != nil) != step.granted {
 			t.Fatalf("with %q blocked: %v", step.blocked, o)

@@ -14,28 +14,28 @@ func WorkKind(spec *tampv1.TableSpec) string {
 }
 
 // noteNeeds follows a change of a table's spec. A lease does not record what its holder can do, so those that it may concern end.
-func (c *Catalog) noteNeeds(t *Table, before table.Capabilities) {
+func (ap *applier) noteNeeds(t *Table, before table.Capabilities) {
 	now := t.state.CachedSpec.Capabilities
 	if now.OfWriters != before.OfWriters && now.OfWriters != "" {
-		c.closeIngests(t)
+		ap.closeIngests(t)
 	}
-	if now.Published && !before.Published && c.Level() >= wire.Level4 {
+	if now.Published && !before.Published && ap.Level() >= wire.Level4 {
 		// Their files would escape the check of publishing. The revision stops tokens that a client has yet to spend.
-		c.closeIngests(t)
+		ap.closeIngests(t)
 		t.state.OptionsRevision = t.state.Revision
-		c.discardStaged(t.merges)
+		ap.discardStaged(t.merges)
 	}
 	if now.OfWorkers == before.OfWorkers {
 		return
 	}
 	needsMore := now.OfWorkers != "" && !t.state.DiffersOnlyByPacks(now.OfWorkers, before.OfWorkers)
 	if needsMore {
-		c.discardStaged(t.merges)
+		ap.discardStaged(t.merges)
 	}
 	for _, j := range jobsOf(t) {
 		if j.lease != nil && needsMore {
-			c.abandon(j.lease, &tampv1.ReleaseRequest{Cause: tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK})
+			ap.abandon(j.lease, &tampv1.ReleaseRequest{Cause: tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK})
 		}
 	}
-	c.tableChanged(t)
+	ap.tableChanged(t)
 }

@@ -1,14 +1,9 @@
 package catalog
 
 import (
-	"github.com/tidwall/btree"
-
-	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/core/cluster"
-	"github.com/quarrystone/tamp/internal/core/flatmap"
 	"github.com/quarrystone/tamp/internal/core/hashtrie"
 	"github.com/quarrystone/tamp/internal/core/pager"
-	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/packname"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -48,120 +43,62 @@ type Observer interface {
 	Uses(t *Table) bool
 }
 
-// Catalog is the state of one shard.
+// Catalog is the state of one shard, with the roles that act on it. The package's comment has a map of those.
+// Only a shard's own loop, and code that has loaded a private copy, hold a whole Catalog. Others are given its Reader.
+//
+// A Catalog points into itself, so it must not be copied, except by become.
 type Catalog struct {
-	shard uint32
-	// The last is the current one.
-	incarnations []uint32
-	cluster      cluster.Record
-	credentials  cluster.Credentials
-	timeMs       int64
-	// The clock by which runs age: shard time, and the time for which the shard was idle.
-	ageMs int64
-	// When files last became garbage.
-	lastRemovalMs int64
-	// The last number issued of each kind.
-	lastTable, lastCounter uint64
-	lastJob                JobID
-	starts                 *wire.Starts // Replaced, never changed.
-	totals                 *wire.Totals
-	mergedRuns             uint64
-	// The highest id among the dropped tables that are forgotten.
-	forgottenTable TableID
-	divergence     *wire.Divergence // Replaced, never changed.
-	epoch          uint64           // See Epoch.
-
-	tables   flatmap.Map[TableID, *Table] // Those that are awake, dropped ones too.
-	shelves  shelves
-	byName   map[string]TableID
-	leases   leaseSet
-	blocks   blockSet
-	waiting  map[JobID]*Job
-	merges   btree.Map[JobID, *Merge]
-	verdicts verdictMemory
-	builds   buildList
-	ledger   ledger
-	backups  table.BackupHolds
-	chain    chainstate.State
-
-	parts  []part   // See parts.go.
-	pieces []string // See takeover.go.
-
-	waste waste
-
-	// The rest is derived.
-	gauges         gauges
-	digests        digests
-	tablesInOrder  btree.Map[TableID, *Table]
-	spent          *btree.BTreeG[table.TimedID] // Dropped tables with nothing left, by when they are forgotten.
-	formats        map[string]int               // How many tables have each.
-	droppedIDs     droppedIDs
-	dueGarbage     *btree.BTreeG[table.TimedID]
-	blockedGarbage *btree.BTreeG[table.TimedID] // Taken out of dueGarbage until a pause or a pin ends.
-	holding        btree.Set[TableID]           // Tables with held garbage.
-	deleting       btree.Set[TableID]           // Tables with open deletions.
-	hadDeletions   btree.Set[TableID]           // Tables with deletions that have ended.
-	withUnneeded   btree.Set[TableID]           // Tables with unneeded objects.
-	keeping        btree.Set[TableID]           // Tables that keep files for backups.
-	retaining      btree.Set[TableID]           // Tables with a retention.
-	downsampling   btree.Set[TableID]           // Tables with an age of downsampling.
-	addingColumns  btree.Set[TableID]           // Tables with an AddColumnsBefore.
-	joiningTables  btree.Set[TableID]           // Tables with steps that join windows.
-	tidying        btree.Set[TableID]           // Tables with marks.
-	packTables     packTables
-	tidyPaused     tidyPause
-	tidyBudget     int // What is left of it in the entry being applied.
-	slabPool       runstore.Pool
-	suspects       btree.Set[TableID]
-	troubled       btree.Map[JobID, *Job] // Jobs that have failed.
-	failingJobs    int64
-	suspected      int64                            // Of the quarantined runs.
-	images         btree.Map[TableID, *table.Image] // Of the tables that are not in stale.
-	stale          []*Table
-	staleGoal      int       // How many the last Prepare left, or 0 after a Freeze.
-	activity       uint64    // See Activity.
-	cut            *wire.Cut // The link that the last entry named, if any.
-	compare        bool      // The last entry asked for a digest.
-
-	pager     *pager.Pager
-	sleepers  sleepers
-	shedding  shedding
-	unsaved   []*Table // They may have changed since the last checkpoint.
-	rootSteps int      // Since then.
-
-	adopting    *Catalog // The state of those pieces, once it has been opened.
-	adoptions   uint64   // See Adoptions.
-	ownLife     uint64   // See SetOwnLife.
-	mayBeStale  bool     // See SetMayBeStale.
-	noLease     string   // See SetNoStoreLease.
-	lookedIn    uint64   // See NoteLook.
-	entries     uint64   // Applied by this process.
-	followed    followed
-	changeLog   *changeLog // Nil until the shard has had a follower.
-	observer    Observer
-	hiddenWork  int     // See HiddenWork.
-	triedWork   int     // See TriedWork.
-	replaying   bool    // Nobody reads the outcomes of the entry being applied.
-	committedAt Version // Of the last result that committed.
-	scratch
-	ranking *btree.BTreeG[table.TimedID] // See rankOf.
+	applier applier
+	state   shardState
+	reader  Reader
+	ahead   lookahead
+	storage Storage
+	loader  loader
+	offline Offline
 }
 
-// scratch is the buffers that the apply reuses. Nothing in them outlasts a command.
-type scratch struct {
-	runs, newRuns []Run
-	files         []File
-	buf, tidied   []byte
-	leavingRuns   leavingRuns
-	grants        []wire.Grant
-	// The cells that the replacement being applied has runs for.
-	refilled map[Cell]bool
-	// The lease of the block's token that is being used.
-	spending lease
+// The applier has the rules that change the state when a log entry is applied, and that span its owners.
+// Every replica runs them, so a change to what they do needs a new level. The applier has no pointer to the Reader.
+type applier struct {
+	*shardState
+	whole       *Catalog // Only for adopt, which replaces all of it.
+	committedAt Version  // Of the last result that committed. It is local.
 }
 
-type gauges struct {
-	files, pairs, garbage, held, kept, jobs, quarantined int64
+// A Reader answers questions about a shard. It has no pointer to the applier, and so cannot apply a command.
+// The apply never calls a method that is declared on Reader, so a change to one needs no level.
+//
+// A read may still change what is local to this replica. For example, Table wakes a table that is asleep.
+// So a Reader belongs to its catalog's goroutine.
+type Reader struct {
+	*shardState
+	ahead   *lookahead
+	storage *Storage
+}
+
+// lookahead examines a command before it is applied. It fetches from disk what the command will use (needs.go),
+// and estimates what the command will cost (work.go).
+type lookahead struct{ *shardState }
+
+// Storage writes snapshots and checkpoints, moves the state's bulk from memory to disk, and computes digests.
+// It changes how this replica holds the state, and never what the state says.
+type Storage struct{ *shardState }
+
+// The loader fills a new catalog from a snapshot or a checkpoint.
+type loader struct {
+	*shardState
+	applier *applier // Jobs and tables are added as they were when their entries were applied.
+	storage *Storage
+}
+
+// Offline changes a private copy of the state without a log entry, as a restore or a clone must. Never use it on a
+// replica's catalog, which would then differ from the others. The result reaches replicas whole, through a takeover.
+type Offline struct {
+	*shardState
+	applier *applier
+	reader  *Reader
+	storage *Storage
+	loader  *loader
 }
 
 // New returns an empty catalog at this release's level.
@@ -172,98 +109,134 @@ func New(shard, incarnation uint32, settings *tampv1.Settings) *Catalog {
 // NewAtLevel returns an empty catalog. A lower level means wire.BaseLevel.
 func NewAtLevel(level, shard, incarnation uint32, settings *tampv1.Settings) *Catalog {
 	p := &pager.Pager{}
-	return &Catalog{
-		shard:          shard,
-		incarnations:   []uint32{incarnation},
-		cluster:        cluster.Record{Version: 1, Settings: table.OverlayMessage(defaultSettings, settings), Level: max(level, wire.BaseLevel)},
-		totals:         &wire.Totals{},
-		pager:          p,
-		verdicts:       verdictMemory{pager: p},
-		ledger:         ledger{entries: hashtrie.New(p)},
-		shelves:        shelves{shard: shard},
-		ranking:        newTimedSet(),
-		parts:          newParts(),
-		byName:         map[string]TableID{},
-		droppedIDs:     droppedIDs{},
-		formats:        map[string]int{},
-		blocks:         newBlockSet(),
-		waiting:        map[JobID]*Job{},
-		dueGarbage:     newTimedSet(),
-		blockedGarbage: newTimedSet(),
-		spent:          newTimedSet(),
-		observer:       Nobody{},
-		backups:        table.BackupHolds{Backups: &wire.Backups{}},
-	}
+	c := &Catalog{state: shardState{
+		shared: shared{
+			shard:        shard,
+			incarnations: []uint32{incarnation},
+			cluster:      cluster.Record{Version: 1, Settings: table.OverlayMessage(defaultSettings, settings), Level: max(level, wire.BaseLevel)},
+			totals:       &wire.Totals{},
+			parts:        newParts(),
+			pager:        p,
+			observer:     Nobody{},
+		},
+		tables: tableSet{
+			shelves:        shelves{shard: shard},
+			byName:         map[string]TableID{},
+			ledger:         ledger{entries: hashtrie.New(p)},
+			spent:          newTimedSet(),
+			formats:        map[string]int{},
+			droppedIDs:     droppedIDs{},
+			dueGarbage:     newTimedSet(),
+			blockedGarbage: newTimedSet(),
+			ranking:        newTimedSet(),
+		},
+		leases: leaseBook{blocks: newBlockSet(), verdicts: verdictMemory{pager: p}},
+		jobs:   jobBoard{waiting: map[JobID]*Job{}},
+		holds:  holdSet{backups: table.BackupHolds{Backups: &wire.Backups{}}},
+	}}
+	c.connect()
+	return c
 }
+
+// connect points each owner and each role at what it may use.
+func (c *Catalog) connect() {
+	s, sh := &c.state, &c.state.shared
+	s.tables.shared, s.leases.shared, s.jobs.shared, s.history.shared, s.holds.shared = sh, sh, sh, sh, sh
+	c.applier.shardState, c.applier.whole = s, c
+	c.ahead, c.storage = lookahead{s}, Storage{s}
+	c.reader = Reader{s, &c.ahead, &c.storage}
+	c.loader = loader{s, &c.applier, &c.storage}
+	c.offline = Offline{s, &c.applier, &c.reader, &c.storage, &c.loader}
+}
+
+// become takes all of another catalog's state. Pointers to c and to its roles stay valid. The other must not be used again.
+func (c *Catalog) become(next *Catalog) {
+	*c = *next
+	c.connect()
+}
+
+// Reader returns the role that answers questions, or nil for a nil catalog.
+func (c *Catalog) Reader() *Reader {
+	if c == nil {
+		return nil
+	}
+	return &c.reader
+}
+
+// Storage returns the role that saves and pages the state.
+func (c *Catalog) Storage() *Storage { return &c.storage }
+
+// Offline returns the role that changes a private copy.
+func (c *Catalog) Offline() *Offline { return &c.offline }
 
 // Observe sets the observer, or with nil removes it.
 func (c *Catalog) Observe(o Observer) {
-	c.observer = o
+	c.state.observer = o
 	if o == nil {
-		c.observer = Nobody{}
+		c.state.observer = Nobody{}
 	}
 }
 
 // Shard returns the number of the shard whose state this is.
-func (c *Catalog) Shard() uint32 { return c.shard }
+func (sh *shared) Shard() uint32 { return sh.shard }
 
 // TimeMs returns shard time: that of the last entry.
-func (c *Catalog) TimeMs() int64 { return c.timeMs }
+func (rd *Reader) TimeMs() int64 { return rd.timeMs }
 
 // AgeMs returns the time on the clock by which runs age, as of the last entry.
-func (c *Catalog) AgeMs() int64 { return c.ageMs }
+func (rd *Reader) AgeMs() int64 { return rd.ageMs }
 
 // HasDeadline reports whether anything waits for shard time to pass.
-func (c *Catalog) HasDeadline() bool {
-	tokensExpire := c.OpenLeases() > 0 || c.blocks.unspent > 0
-	garbageWaits := c.gauges.garbage > 0 && c.lastRemovalMs > c.dueBeforeMs()
-	verdictsWait := len(c.verdicts.full) > restingVerdictPages
-	return tokensExpire || garbageWaits || verdictsWait || c.spent.Len() > 0 || c.EditionClock() < c.LastEdition()
+func (rd *Reader) HasDeadline() bool {
+	tokensExpire := rd.leases.OpenLeases() > 0 || rd.leases.blocks.unspent > 0
+	garbageWaits := rd.gauges.garbage > 0 && rd.lastRemovalMs > rd.holds.dueBeforeMs()
+	verdictsWait := len(rd.leases.verdicts.full) > restingVerdictPages
+	return tokensExpire || garbageWaits || verdictsWait || rd.tables.spent.Len() > 0 || rd.holds.EditionClock() < rd.holds.LastEdition()
 }
 
 // Incarnation returns the current incarnation.
-func (c *Catalog) Incarnation() uint32 { return c.incarnations[len(c.incarnations)-1] }
+func (sh *shared) Incarnation() uint32 { return sh.incarnations[len(sh.incarnations)-1] }
 
 // Settings returns the settings in force. They must not be changed.
-func (c *Catalog) Settings() *tampv1.Settings { return c.cluster.Settings }
+func (sh *shared) Settings() *tampv1.Settings { return sh.cluster.Settings }
 
 // Table returns the table of that name, or nil.
-func (c *Catalog) Table(name string) *Table { return c.table(c.byName[name]) }
+func (ts *tableSet) Table(name string) *Table { return ts.table(ts.byName[name]) }
 
 // TableByID returns a table, dropped or not, or nil.
-func (c *Catalog) TableByID(id TableID) *Table { return c.table(id) }
+func (rd *Reader) TableByID(id TableID) *Table { return rd.tables.table(id) }
 
 // RetainingAfter is TablesAfter for the tables that have a retention.
-func (c *Catalog) RetainingAfter(id TableID) func(yield func(*Table) bool) {
-	return c.tablesOf(&c.retaining, id)
+func (rd *Reader) RetainingAfter(id TableID) func(yield func(*Table) bool) {
+	return rd.ahead.tablesOf(&rd.tables.retaining, id)
 }
 
 // GarbageFiles returns the number of replaced files that are not yet deleted.
-func (c *Catalog) GarbageFiles() uint64 { return uint64(c.gauges.garbage) }
+func (rd *Reader) GarbageFiles() uint64 { return uint64(rd.gauges.garbage) }
 
 // Describe fills in the catalog's part of a status.
-func (c *Catalog) Describe(s *tampv1.ShardStatus) {
-	s.Shard, s.Incarnation, s.TimeMs = c.shard, c.Incarnation(), uint64(c.timeMs)
-	s.Tables, s.Files = uint64(len(c.byName)), uint64(c.gauges.files)
-	s.BacklogRuns = table.Backlog(c.gauges.pairs, c.gauges.quarantined)
-	s.GarbageFiles, s.HeldFiles = uint64(c.gauges.garbage), uint64(c.gauges.held)
-	s.GarbageOverdueMs = c.garbageOverdueMs()
-	c.describeBackups(s)
-	c.describeSalvage(s)
-	c.describeUnreadable(s)
-	c.describePacks(s)
-	if c.isClone() {
-		s.ClonedFrom = c.Parents()[0]
+func (rd *Reader) Describe(s *tampv1.ShardStatus) {
+	s.Shard, s.Incarnation, s.TimeMs = rd.shard, rd.Incarnation(), uint64(rd.timeMs)
+	s.Tables, s.Files = uint64(len(rd.tables.byName)), uint64(rd.gauges.files)
+	s.BacklogRuns = table.Backlog(rd.gauges.pairs, rd.gauges.quarantined)
+	s.GarbageFiles, s.HeldFiles = uint64(rd.gauges.garbage), uint64(rd.gauges.held)
+	s.GarbageOverdueMs = rd.garbageOverdueMs()
+	rd.holds.describeBackups(s)
+	rd.history.describeSalvage(s)
+	rd.describeUnreadable(s)
+	rd.describePacks(s)
+	if rd.history.isClone() {
+		s.ClonedFrom = rd.history.Parents()[0]
 	}
-	s.Chain = c.chainStatus()
-	s.Diverged, s.TablesDeletingRows = c.Diverged(), uint64(c.deleting.Len())
-	s.OpenLeases = uint64(c.OpenLeases())
-	s.WaitingJobs = uint64(len(c.waiting))
-	s.RunningJobs = uint64(c.gauges.jobs) - s.GetWaitingJobs()
-	s.QuarantinedRuns, s.FailingJobs = uint64(c.gauges.quarantined-c.suspected), uint64(c.failingJobs)
-	s.CommittedJobs, s.RetiredFiles = c.totals.GetCommittedJobs(), c.totals.GetRetiredFiles()
-	s.ExpiredLeases = c.totals.GetExpiredLeases()
-	s.IngestedBytes, s.MergedBytes = c.totals.GetIngestedBytes(), c.totals.GetMergedBytes()
+	s.Chain = rd.chainStatus()
+	s.Diverged, s.TablesDeletingRows = rd.Diverged(), uint64(rd.tables.deleting.Len())
+	s.OpenLeases = uint64(rd.leases.OpenLeases())
+	s.WaitingJobs = uint64(len(rd.jobs.waiting))
+	s.RunningJobs = uint64(rd.gauges.jobs) - s.GetWaitingJobs()
+	s.QuarantinedRuns, s.FailingJobs = uint64(rd.gauges.quarantined-rd.jobs.suspected), uint64(rd.jobs.failingJobs)
+	s.CommittedJobs, s.RetiredFiles = rd.totals.GetCommittedJobs(), rd.totals.GetRetiredFiles()
+	s.ExpiredLeases = rd.totals.GetExpiredLeases()
+	s.IngestedBytes, s.MergedBytes = rd.totals.GetIngestedBytes(), rd.totals.GetMergedBytes()
 }
 
 // Nobody is an Observer that does nothing.

@@ -20,9 +20,9 @@ type entrance struct {
 }
 
 // closedCell says why a cell takes no new run, or returns "". Every way into a table asks it, so a new rule of cells belongs here.
-func (c *Catalog) closedCell(t *Table, cell Cell, by entrance) string {
+func (ss *shardState) closedCell(t *Table, cell Cell, by entrance) string {
 	if by.imported != nil {
-		return cmp.Or(t.closedWindows(cell.Window, by.imported.LastWindow()), c.overwritesFolded(t, cell, by.dryRun))
+		return cmp.Or(t.closedWindows(cell.Window, by.imported.LastWindow()), ss.overwritesFolded(t, cell, by.dryRun))
 	}
 	return cmp.Or(t.closedWindows(cell.Window, cell.Window), t.state.Uncorrectable(cell, by.replace))
 }
@@ -50,12 +50,12 @@ func (t *Table) closedWindows(first, last int64) string {
 
 // overwritesFolded says why an imported run could hide a folded row of its cell, or returns "". Folded rows come by imports,
 // restores and clones too, and nothing marks them then, so any run from before this import may have some.
-func (c *Catalog) overwritesFolded(t *Table, cell Cell, dryRun bool) string {
+func (ss *shardState) overwritesFolded(t *Table, cell Cell, dryRun bool) string {
 	if reason := t.state.Uncorrectable(cell, nil); reason != "" && t.state.MergedBytes > 0 {
 		return reason
 	}
 	// A door makes a dry run of each import, which changes nothing and so needs no level.
-	if !dryRun && c.Level() < wire.Level4 || t.state.Spec.GetDownsampling() == nil || !t.NewestWins() || cell.Window > t.state.LastFoldedWindow() {
+	if !dryRun && ss.Level() < wire.Level4 || t.state.Spec.GetDownsampling() == nil || !t.NewestWins() || cell.Window > t.state.LastFoldedWindow() {
 		return ""
 	}
 	if !slices.ContainsFunc(t.Around(t.beforeImport(cell), 1, nil), func(run Run) bool { return run.Position <= t.beforeImport(cell).Last }) {

@@ -16,7 +16,7 @@ const phaseRetryMs = 200
 
 func init() {
 	register[*wire.Command_Chain]((*wire.Command).GetChain, command[*wire.ChainStep]{
-		check: rules.CheckChainStep, apply: (*Catalog).chainStep,
+		check: rules.CheckChainStep, apply: (*applier).chainStep,
 		level: func(step *wire.ChainStep) uint32 {
 			if step.GetNoticed() || step.GetWaited() || step.GetCleared() != 0 {
 				return wire.Level5
@@ -30,133 +30,133 @@ func init() {
 }
 
 // Chain returns what the shard knows of its chain. It never changes.
-func (c *Catalog) Chain() chainstate.State { return c.chain }
+func (rd *Reader) Chain() chainstate.State { return rd.history.chain }
 
 // HasStore reports whether the shard has a chain. One that holds only metadata has none, and waits for no link.
-func (c *Catalog) HasStore() bool { return c.Settings().GetStore().GetEndpoint() != "" }
+func (sh *shared) HasStore() bool { return sh.Settings().GetStore().GetEndpoint() != "" }
 
 // ChainStore returns the store that has the shard's chain and files. In a move that may not be the one of the settings.
-func (c *Catalog) ChainStore() *tampv1.Store {
-	return cmp.Or(c.chain.GetStore(), c.Settings().GetStore())
+func (hist *shardHistory) ChainStore() *tampv1.Store {
+	return cmp.Or(hist.chain.GetStore(), hist.Settings().GetStore())
 }
 
 // Incarnations returns every incarnation that the shard has had, oldest first. It must not be changed.
-func (c *Catalog) Incarnations() []uint32 { return c.incarnations }
+func (sh *shared) Incarnations() []uint32 { return sh.incarnations }
 
 // Activity changes with each command that this process applies, apart from those that chores log in an idle shard.
 // It is a hint for when to ship and sweep, and no part of the replicated state.
-func (c *Catalog) Activity() uint64 { return c.activity }
+func (rd *Reader) Activity() uint64 { return rd.history.activity }
 
 // CutWantsCheckpoint reports whether the last entry named a link whose leader is to save the state.
-func (c *Catalog) CutWantsCheckpoint() bool { return c.cut.GetCheckpoint() }
+func (rd *Reader) CutWantsCheckpoint() bool { return rd.history.cut.GetCheckpoint() }
 
 // wantLink asks for a link at once.
-func (c *Catalog) wantLink() { c.chain = c.chain.Want() }
+func (hist *shardHistory) wantLink() { hist.chain = hist.chain.Want() }
 
-func (c *Catalog) chainStep(step *wire.ChainStep) *wire.Outcome {
-	c.NoteLook(step.GetLookedInEpoch())
-	before, inDoubt := c.chain, c.SequencesInDoubt()
+func (ap *applier) chainStep(step *wire.ChainStep) *wire.Outcome {
+	ap.history.NoteLook(step.GetLookedInEpoch())
+	before, inDoubt := ap.history.chain, ap.history.SequencesInDoubt()
 	switch {
 	case step.GetCompare():
-		c.compare = true
-	case !c.HasStore():
-	case step.GetCut() != nil && c.cut != nil: // Two links cannot end with one entry.
-	case step.GetWant() && !c.chain.MayShip() && (c.chain.Phase() != chainstate.Migrating || c.chain.GetHeldUp() != ""):
-		return c.refusalOfPhase()
-	case !c.chain.HasHeard(step.GetRollback()):
-		c.chain = c.chain.Hear(step.GetRollback())
-		c.spareUploads()
-		c.suspectStore()
-	case !c.chain.HasHeardOfSilence(step.GetSilentAfter()):
-		c.hearOfSilence(step.GetSilentAfter())
+		ap.history.compare = true
+	case !ap.HasStore():
+	case step.GetCut() != nil && ap.history.cut != nil: // Two links cannot end with one entry.
+	case step.GetWant() && !ap.history.chain.MayShip() && (ap.history.chain.Phase() != chainstate.Migrating || ap.history.chain.GetHeldUp() != ""):
+		return ap.refusalOfPhase()
+	case !ap.history.chain.HasHeard(step.GetRollback()):
+		ap.history.chain = ap.history.chain.Hear(step.GetRollback())
+		ap.history.spareUploads()
+		ap.history.suspectStore()
+	case !ap.history.chain.HasHeardOfSilence(step.GetSilentAfter()):
+		ap.hearOfSilence(step.GetSilentAfter())
 	default:
-		c.setChain(c.chain.Step(step))
+		ap.setChain(ap.history.chain.Step(step))
 	}
-	if before.HasLost() && !c.chain.HasLost() {
-		c.spareUploads()
+	if before.HasLost() && !ap.history.chain.HasLost() {
+		ap.history.spareUploads()
 	}
-	if inDoubt && !c.SequencesInDoubt() && c.Level() >= wire.Level4 {
-		c.chain = c.chain.EndDoubt(c.timeMs)
+	if inDoubt && !ap.history.SequencesInDoubt() && ap.Level() >= wire.Level4 {
+		ap.history.chain = ap.history.chain.EndDoubt(ap.timeMs)
 	}
-	if c.chain.GetNamed() != before.GetNamed() {
-		c.cut = step.GetCut()
+	if ap.history.chain.GetNamed() != before.GetNamed() {
+		ap.history.cut = step.GetCut()
 	}
-	if c.chain.GetSettled() != before.GetSettled() {
-		c.linkSettled(step.GetSettled())
+	if ap.history.chain.GetSettled() != before.GetSettled() {
+		ap.linkSettled(step.GetSettled())
 	}
-	return &wire.Outcome{Chain: c.chain.Chain}
+	return &wire.Outcome{Chain: ap.history.chain.Chain}
 }
 
 // linkNamed ends the entry that names a link.
-func (c *Catalog) linkNamed(cut *wire.Cut) {
-	c.tagsAtCut(cut)
-	c.purgesAtCut(cut)
-	c.ingestsAtCut()
-	c.noteIncarnations(c.Incarnation())
+func (ap *applier) linkNamed(cut *wire.Cut) {
+	ap.tagsAtCut(cut)
+	ap.purgesAtCut(cut)
+	ap.history.ingestsAtCut()
+	ap.history.noteIncarnations(ap.Incarnation())
 }
 
-func (c *Catalog) linkSettled(link *wire.Settled) {
-	c.tagsAtSettle(link.GetName())
-	c.ingestsAtSettle()
-	c.changesAtSettle()
-	c.recovered()
+func (ap *applier) linkSettled(link *wire.Settled) {
+	ap.tagsAtSettle(link.GetName())
+	ap.history.ingestsAtSettle()
+	ap.history.changesAtSettle()
+	ap.recovered()
 }
 
 // enterPhase puts the shard in a phase that is neither Lost nor Halted.
-func (c *Catalog) enterPhase(phase tampv1.ChainPhase) { c.setChain(c.chain.Enter(phase)) }
+func (ap *applier) enterPhase(phase tampv1.ChainPhase) { ap.setChain(ap.history.chain.Enter(phase)) }
 
 // setChain keeps the invariant that a shard which may not write has no open attempt, ingest or block, so no result need ask.
-func (c *Catalog) setChain(next chainstate.State) {
-	before := c.chain
-	c.chain = next
+func (ap *applier) setChain(next chainstate.State) {
+	before := ap.history.chain
+	ap.history.chain = next
 	if before.MayWrite() && !next.MayWrite() {
-		c.endUploads()
-		c.epoch++
+		ap.endUploads()
+		ap.leases.cacheVersion++
 	}
 	// The rival knows nothing of these pins.
 	if before.GetRival() == nil && next.GetRival() != nil {
-		for _, l := range c.leasesWhere(func(*lease) bool { return true }) {
-			c.noteLost(l)
-			c.closeLease(l, lateVerdict)
+		for _, l := range ap.leases.leasesWhere(func(*lease) bool { return true }) {
+			ap.noteLost(l)
+			ap.closeLease(l, lateVerdict)
 		}
 	}
 }
 
 // RefuseWrite returns why no table may change, or nil.
-func (c *Catalog) RefuseWrite() *wire.Outcome {
-	if c.chain.MayWrite() {
-		return c.refuseWhileForgetful()
+func (ss *shardState) RefuseWrite() *wire.Outcome {
+	if ss.history.chain.MayWrite() {
+		return ss.history.refuseWhileForgetful()
 	}
-	return c.refusalOfPhase()
+	return ss.refusalOfPhase()
 }
 
 // RefuseRead returns why no table may be listed, or nil.
-func (c *Catalog) RefuseRead() *wire.Outcome {
-	if c.chain.MayRead() {
+func (ss *shardState) RefuseRead() *wire.Outcome {
+	if ss.history.chain.MayRead() {
 		return nil
 	}
-	return c.refusalOfPhase()
+	return ss.refusalOfPhase()
 }
 
 // RefuseNames returns why the shard cannot say which tables it has, or nil.
-func (c *Catalog) RefuseNames() *wire.Outcome {
-	if c.chain.GetStage() != chainstate.AwaitingTakeover {
+func (rd *Reader) RefuseNames() *wire.Outcome {
+	if rd.history.chain.GetStage() != chainstate.AwaitingTakeover {
 		return nil
 	}
-	return c.refusalOfPhase()
+	return rd.refusalOfPhase()
 }
 
 // RefuseInPhase returns the refusal of a command that the shard's phase does not allow, or nil.
-func (c *Catalog) RefuseInPhase(cmd *wire.Command) *wire.Outcome {
+func (ss *shardState) RefuseInPhase(cmd *wire.Command) *wire.Outcome {
 	if k := kindOf(cmd); k.gate != nil {
-		return k.gate(c)
+		return k.gate(ss)
 	}
 	return nil
 }
 
-func (c *Catalog) refusalOfPhase() *wire.Outcome {
-	reason := DescribePhase(c.shard, c.chainStatus())
-	if phase := c.chain.Phase(); phase == chainstate.Lost || phase == chainstate.Halted || phase == chainstate.Copy || c.chain.GetHeldUp() != "" {
+func (ss *shardState) refusalOfPhase() *wire.Outcome {
+	reason := DescribePhase(ss.shard, ss.chainStatus())
+	if phase := ss.history.chain.Phase(); phase == chainstate.Lost || phase == chainstate.Halted || phase == chainstate.Copy || ss.history.chain.GetHeldUp() != "" {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%s", reason)
 	}
 	return wire.Throttle(phaseRetryMs, "%s", reason)
@@ -190,27 +190,27 @@ func DescribePhase(shard uint32, status *tampv1.ChainStatus) string {
 }
 
 // chainStatus is nil in a shard without a store.
-func (c *Catalog) chainStatus() *tampv1.ChainStatus {
-	if !c.HasStore() {
+func (ss *shardState) chainStatus() *tampv1.ChainStatus {
+	if !ss.HasStore() {
 		return nil
 	}
-	s := c.chain
+	s := ss.history.chain
 	return &tampv1.ChainStatus{
 		Phase: s.Phase(), Epoch: s.GetEpoch().GetNumber(), SettledLink: s.GetSettledName(),
-		Rival: s.GetRival(), LostShards: s.GetLostShards(), StoreFull: s.GetFull(), HeldUp: s.GetHeldUp(), OverdueRecoveryBackups: c.overdueRecoveryBackups(),
+		Rival: s.GetRival(), LostShards: s.GetLostShards(), StoreFull: s.GetFull(), HeldUp: s.GetHeldUp(), OverdueRecoveryBackups: ss.holds.overdueRecoveryBackups(),
 	}
 }
 
 // AwaitedLink returns the count of a link that must be settled before anyone hears an outcome, or 0.
-func (c *Catalog) AwaitedLink(r wire.Request, reply wire.Reply) uint64 {
-	if c.SequencesInDoubt() {
+func (rd *Reader) AwaitedLink(r wire.Request, reply wire.Reply) uint64 {
+	if rd.history.SequencesInDoubt() {
 		token, _ := r.Token()
 		kind := reply.Whole().GetVerdict().GetKind()
 		committed := kind == tampv1.VerdictKind_VERDICT_KIND_COMMITTED || kind == tampv1.VerdictKind_VERDICT_KIND_ALREADY_COMMITTED
 		// A producer's duplicate says that an earlier ingest is safe, whichever token that had.
 		duplicate := kind == tampv1.VerdictKind_VERDICT_KIND_DUPLICATE || kind == tampv1.VerdictKind_VERDICT_KIND_SEQUENCE_USED
-		if duplicate || committed && !c.issuedTokens().Has(token.Counter) && c.verdicts.lookUp(token.Counter).state&ofJob == 0 {
-			return c.chain.GetInherited()
+		if duplicate || committed && !rd.history.issuedTokens().Has(token.Counter) && rd.leases.verdicts.lookUp(token.Counter).state&ofJob == 0 {
+			return rd.history.chain.GetInherited()
 		}
 	}
 	if outcome := reply.Outcome; outcome.GetChain() != nil && r.Command.GetChain().GetWant() {

@@ -17,8 +17,8 @@ type ChainSite struct {
 }
 
 // ChainSite returns that of this state.
-func (c *Catalog) ChainSite() ChainSite {
-	return ChainSite{c.ChainStore(), c.Settings().GetRoot(), c.chain.GetId(), c.Shard()}
+func (hist *shardHistory) ChainSite() ChainSite {
+	return ChainSite{hist.ChainStore(), hist.Settings().GetRoot(), hist.chain.GetId(), hist.Shard()}
 }
 
 // An UnreadableError is a failure to open a checkpoint whose root is sound.

@@ -86,17 +86,17 @@ type touchedTable struct {
 
 // SetApplied says, around each entry and before each read, the index of the last entry that the catalog includes.
 func (c *Catalog) SetApplied(index uint64) {
-	if c.changeLog != nil {
-		c.changeLog.applied = index
-	} else if c.MayPromiseDelay() {
-		c.changeLog = &changeLog{applied: index, recentAfter: index, olderAfter: index, older: map[TableID]loggedChange{}}
+	if c.state.changeLog != nil {
+		c.state.changeLog.applied = index
+	} else if c.state.holds.MayPromiseDelay() {
+		c.state.changeLog = &changeLog{applied: index, recentAfter: index, olderAfter: index, older: map[TableID]loggedChange{}}
 	}
 }
 
 // noteChange goes with every change of a table's listed runs.
-func (c *Catalog) noteChange(t *Table, s Span) {
+func (ap *applier) noteChange(t *Table, s Span) {
 	t.history.record(t, s)
-	l := c.changeLog
+	l := ap.changeLog
 	if l == nil {
 		return
 	}
@@ -123,9 +123,9 @@ func (l *changeLog) note(t *Table, kind ChangeKind) {
 	l.recent = append(l.recent, change)
 }
 
-// noteTouch precedes the unsealing of a table.
+// noteTouch precedes the opening of a table's checksum.
 func (l *changeLog) noteTouch(t *Table) {
-	if l != nil && !t.seal.open {
+	if l != nil && !t.checksum.open {
 		l.touched = append(l.touched, touchedTable{t, t.state.Spec, t.state.Phase(), t.state.Revision})
 	}
 }
@@ -169,17 +169,17 @@ func (l *changeLog) forgetSpans(changes, maxTables int) {
 }
 
 // Progress names the present state. It is only for a read, once MayPromiseDelay.
-func (c *Catalog) Progress() Progress {
-	store := c.Settings().GetStore()
+func (hist *shardHistory) Progress() Progress {
+	store := hist.Settings().GetStore()
 	place := xxhash.Sum64String(store.GetEndpoint() + " " + store.GetRegion() + " " + store.GetBucket())
-	return Progress{Era: table.Mix(uint64(c.Incarnation()), c.chain.GetEpoch().GetFirstCounter(), place), Index: c.changeLog.applied}
+	return Progress{Era: table.Mix(uint64(hist.Incarnation()), hist.chain.GetEpoch().GetFirstCounter(), place), Index: hist.changeLog.applied}
 }
 
 // ChangedSince returns the tables that have changed since a state, by rising id. It reports false if it cannot tell.
 // It is only for a read, once MayPromiseDelay.
-func (c *Catalog) ChangedSince(since Progress) (_ []*ChangedTable, known bool) {
-	l := c.changeLog
-	if since.Era != c.Progress().Era || since.Index < l.olderAfter || since.Index > l.applied {
+func (rd *Reader) ChangedSince(since Progress) (_ []*ChangedTable, known bool) {
+	l := rd.changeLog
+	if since.Era != rd.history.Progress().Era || since.Index < l.olderAfter || since.Index > l.applied {
 		return nil, false
 	}
 	byID := map[TableID]*ChangedTable{}
@@ -215,4 +215,4 @@ func (c *Catalog) ChangedSince(since Progress) (_ []*ChangedTable, known bool) {
 }
 
 // PeekTable is TableByID for a reader of many tables. It wakes none, and the table is only for reading, at once.
-func (c *Catalog) PeekTable(id TableID) *Table { return c.peek(id) }
+func (rd *Reader) PeekTable(id TableID) *Table { return rd.tables.peek(id) }

@@ -31,17 +31,17 @@ type mirroredTable struct {
 }
 
 func (m *shardMirror) update(c *Catalog) {
-	changed, known := c.ChangedSince(m.progress)
-	if m.progress = c.Progress(); !known {
+	changed, known := c.Reader().ChangedSince(m.progress)
+	if m.progress = c.Reader().Progress(); !known {
 		m.tables = map[string]*mirroredTable{}
 		m.relisted++
-		for t := range c.TablesAfter(0) {
+		for t := range c.Reader().TablesAfter(0) {
 			changed = append(changed, &ChangedTable{ID: t.ID(), Kind: ChangedWholly})
 		}
 	}
 	for _, change := range changed {
 		m.kinds[change.Kind]++
-		t := c.PeekTable(change.ID)
+		t := c.Reader().PeekTable(change.ID)
 		if change.Kind == ChangedByDrop {
 			delete(m.tables, change.DroppedName)
 		}
@@ -66,11 +66,11 @@ func (m *shardMirror) update(c *Catalog) {
 }
 
 func (m *shardMirror) check(c *Catalog) error {
-	if m.update(c); len(m.tables) != len(c.byName) {
-		return fmt.Errorf("it has %d tables of %d", len(m.tables), len(c.byName))
+	if m.update(c); len(m.tables) != len(c.state.tables.byName) {
+		return fmt.Errorf("it has %d tables of %d", len(m.tables), len(c.state.tables.byName))
 	}
 	for name, copied := range m.tables {
-		t := c.Table(name)
+		t := c.Reader().Table(name)
 		var want []*tampv1.Run
 		if t.Phase().Unfinished() == "" {
 			listing.Runs(t.Image(), copied.filter, func(run *tampv1.Run) bool { want = append(want, run); return true })
@@ -109,7 +109,7 @@ func TestAReaderOfTheChangeLogHasEveryTableWhicheverReplicaItAsks(t *testing.T) 
 				other = reloaded(t, other)
 				restarts++
 			}
-			if l := s.c.changeLog; s.IntN(30) == 0 && len(l.recent) > 0 {
+			if l := s.c.state.changeLog; s.IntN(30) == 0 && len(l.recent) > 0 {
 				l.forgetSpans(len(l.recent)-s.IntN(min(len(l.recent), 4)), 1000)
 			}
 			if c := pickOne(s, []*Catalog{s.c, other}); s.IntN(4) == 0 {
@@ -146,34 +146,34 @@ func TestTheChangeLogIsBoundedAndKnowsWhatItHasForgotten(t *testing.T) {
 	}
 	apply(&wire.Command{Op: &wire.Command_PromiseDelay{PromiseDelay: true}})
 	create("idle")
-	busy, start := create("busy"), c.Progress()
+	busy, start := create("busy"), c.Reader().Progress()
 	alter := func(times int) {
 		for i := range times {
 			apply(&wire.Command{Op: &wire.Command_AlterTable{AlterTable: &tampv1.AlterTableRequest{Table: "busy", MergingPaused: new(i%2 == 0)}}})
 		}
 	}
 	alter(2 * minLoggedChanges)
-	if changed, _ := c.ChangedSince(start); len(changed) != 1 || uint64(changed[0].ID) != busy || changed[0].Kind != ChangedWholly || len(c.changeLog.recent) > minLoggedChanges {
-		t.Errorf("a reader that is far behind gets %v, from a log of %d", changed, len(c.changeLog.recent))
+	if changed, _ := c.Reader().ChangedSince(start); len(changed) != 1 || uint64(changed[0].ID) != busy || changed[0].Kind != ChangedWholly || len(c.state.changeLog.recent) > minLoggedChanges {
+		t.Errorf("a reader that is far behind gets %v, from a log of %d", changed, len(c.state.changeLog.recent))
 	}
-	again := c.Progress()
+	again := c.Reader().Progress()
 	alter(3 * minLoggedChanges / 2)
-	if changed, _ := c.ChangedSince(again); changed[0].Kind != ChangedSpec {
+	if changed, _ := c.Reader().ChangedSince(again); changed[0].Kind != ChangedSpec {
 		t.Errorf("a reader that is often so far behind gets %v", changed[0])
 	}
-	if alter(10 * minLoggedChanges); len(c.changeLog.recent) > minLoggedChanges {
-		t.Errorf("long after its last reader, the log has %d changes", len(c.changeLog.recent))
+	if alter(10 * minLoggedChanges); len(c.state.changeLog.recent) > minLoggedChanges {
+		t.Errorf("long after its last reader, the log has %d changes", len(c.state.changeLog.recent))
 	}
 	for range minLoggedChanges {
 		apply(&wire.Command{Op: &wire.Command_DropTable{DropTable: &tampv1.DropTableRequest{Table: "brief", Id: create("brief")}}})
 	}
-	now := c.Progress()
+	now := c.Reader().Progress()
 	for _, unknown := range []Progress{start, {}, {now.Era + 1, now.Index}, {now.Era, now.Index + 1}} {
-		if _, known := c.ChangedSince(unknown); known {
+		if _, known := c.Reader().ChangedSince(unknown); known {
 			t.Errorf("it claims to know what changed between %v and %v", unknown, now)
 		}
 	}
-	if n := len(c.changeLog.older); n > 2*minOlderTables {
+	if n := len(c.state.changeLog.older); n > 2*minOlderTables {
 		t.Errorf("it remembers %d tables", n)
 	}
 }

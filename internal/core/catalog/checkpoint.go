@@ -16,66 +16,66 @@ import (
 
 // Root returns the root of a checkpoint of the present state, all of whose items have been Put.
 // It may instead take a step towards that, and return nil.
-func (c *Catalog) Root() io.WriterTo {
-	if !c.PrepareRoot() {
+func (st *Storage) Root() io.WriterTo {
+	if !st.PrepareRoot() {
 		return nil
 	}
-	f := c.freeze()
+	f := st.freeze()
 	f.isRoot, f.header.Tables = true, uint64(f.images.Len())
 	return f
 }
 
 // PrepareRoot takes a step of Root's work, and reports whether none is left.
-func (c *Catalog) PrepareRoot() (done bool) {
+func (st *Storage) PrepareRoot() (done bool) {
 	// Each step is larger than the last, so they get there however fast tables change.
-	c.rootSteps = min(c.rootSteps+1, workPerStep)
-	work := workPerStep + c.rootSteps*workPerStep/8
-	c.freeDiscarded(work)
-	c.noteFlushes()
-	for len(c.unsaved) > 0 && work > 0 {
-		t := c.unsaved[0]
-		if c.tables.Get(t.state.TableID) == t {
-			work = c.save(t, work)
+	st.tables.rootSteps = min(st.tables.rootSteps+1, workPerStep)
+	work := workPerStep + st.tables.rootSteps*workPerStep/8
+	st.tables.freeDiscarded(work)
+	st.tables.noteFlushes()
+	for len(st.tables.unsaved) > 0 && work > 0 {
+		t := st.tables.unsaved[0]
+		if st.tables.awake.Get(t.state.TableID) == t {
+			work = st.save(t, work)
 		}
 		if work > 0 {
-			t.unsaved, c.unsaved[0], c.unsaved = false, nil, c.unsaved[1:]
+			t.unsaved, st.tables.unsaved[0], st.tables.unsaved = false, nil, st.tables.unsaved[1:]
 			work--
 		}
 	}
-	work = c.shelves.save(c.pager, c.saveRest(work))
-	if c.makeImages(max(0, min(work, len(c.stale)))); work <= 0 || len(c.stale)+len(c.shedding.discarded) > 0 {
+	work = st.tables.shelves.save(st.pager, st.saveRest(work))
+	if st.tables.makeImages(max(0, min(work, len(st.tables.stale)))); work <= 0 || len(st.tables.stale)+len(st.tables.shedding.discarded) > 0 {
 		return false
 	}
-	c.rootSteps = 0
+	st.tables.rootSteps = 0
 	return true
 }
 
-func (c *Catalog) noteFlushes() {
-	for _, id := range c.slabPool.TakeUnsaved() {
-		if t := c.tables.Get(TableID(id)); t != nil && !t.shelved {
-			c.noteUnsaved(t)
+func (ts *tableSet) noteFlushes() {
+	for _, id := range ts.slabPool.TakeUnsaved() {
+		if t := ts.awake.Get(TableID(id)); t != nil && !t.shelved {
+			ts.noteUnsaved(t)
 		}
 	}
 }
 
 // RootNow is Root in one step, however long that takes.
-func (c *Catalog) RootNow() io.WriterTo {
-	for i := range c.shedding.discarded {
-		c.shedding.discarded[i].Discard(math.MaxInt)
+func (st *Storage) RootNow() io.WriterTo {
+	for i := range st.tables.shedding.discarded {
+		st.tables.shedding.discarded[i].Discard(math.MaxInt)
 	}
 	for {
-		if root := c.Root(); root != nil {
+		if root := st.Root(); root != nil {
 			return root
 		}
 	}
 }
 
 // Checkpoint returns the present state, in one step. Without a disk, that is a whole snapshot.
-func (c *Catalog) Checkpoint() io.WriterTo {
-	if !c.pager.HasDisk() {
-		return c.Freeze()
+func (st *Storage) Checkpoint() io.WriterTo {
+	if !st.pager.HasDisk() {
+		return st.Freeze()
 	}
-	return c.pager.Writer().Checkpoint(c.RootNow())
+	return st.pager.Writer().Checkpoint(st.RootNow())
 }
 
 // Read takes a checkpoint whose segments are in the store, or a whole snapshot, which it puts there.
@@ -124,60 +124,60 @@ func (w *snapshotWriter) shelves(s *shelves) {
 }
 
 // loadShelves follows the loading of the tables that are awake.
-func (c *Catalog) loadShelves(r *snapshotReader) error {
+func (ts *tableSet) loadShelves(r *snapshotReader) error {
 	for refs := r.item(); len(refs) >= segment.RefBytes; refs = refs[segment.RefBytes:] {
 		s := &shelf{saved: segment.ParseRef(refs)}
-		item := runstore.NewReader(c.pager.View().ReadOnce(s.saved))
+		item := runstore.NewReader(ts.pager.View().ReadOnce(s.saved))
 		number := item.Uvarint()
 		for place := range uint64(tablesPerShelf) {
 			// One that stays must not keep the memory of those that are replaced.
-			id, packed, restless := c.tableID(number*tablesPerShelf+place), strings.Clone(item.Text()), true
-			if packed != "" && c.tables.Get(id) == nil {
-				t := c.unpackSleeper(packed)
+			id, packed, restless := ts.tableID(number*tablesPerShelf+place), strings.Clone(item.Text()), true
+			if packed != "" && ts.awake.Get(id) == nil {
+				t := ts.unpackSleeper(packed)
 				if t.state.TableID != id {
 					return fmt.Errorf("table %d is in the place of table %d", t.state.TableID, id)
 				}
-				c.indexTable(t)
-				c.sleepers.count(t, 1)
-				c.digests.tables += c.digestOf(t)
-				c.rank(t)
+				ts.indexTable(t)
+				ts.sleepers.count(t, 1)
+				ts.digests.tables += ts.digestOf(t)
+				ts.rank(t)
 				restless = t.Restless()
 			}
 			s.put(place, packed, restless && packed != "")
 		}
-		c.shelves.byNumber.Set(number, s)
+		ts.shelves.byNumber.Set(number, s)
 	}
 	return nil
 }
 
 // Move has an item saved again if the state still reaches it, so that its segment can go. It reports false if it
 // must first wait for a read, and should then be called again.
-func (c *Catalog) Move(lane segment.Lane, owner uint64, at segment.Ref, item string) (done bool) {
-	return c.pager.Try(func() {
+func (st *Storage) Move(lane segment.Lane, owner uint64, at segment.Ref, item string) (done bool) {
+	return st.pager.Try(func() {
 		switch {
 		case lane == segment.Queues:
-			c.moveQueued(owner, at, item)
+			st.moveQueued(owner, at, item)
 		case owner == ledgerOwner:
-			c.ledger.entries.Move(item)
+			st.tables.ledger.entries.Move(item)
 		case owner == shelfOwner:
-			c.shelves.move(c.pager, at, item)
+			st.tables.shelves.move(st.pager, at, item)
 		default:
-			if t := c.wakeBriefly(TableID(owner)); t != nil && t.state.RunList.Move(lane, at, item) {
-				c.noteUnsaved(t)
+			if t := st.tables.wakeBriefly(TableID(owner)); t != nil && t.state.RunList.Move(lane, at, item) {
+				st.tables.noteUnsaved(t)
 			}
 		}
 	})
 }
 
 // EachRef visits every item that the state reaches. It waits for the disk.
-func (c *Catalog) EachRef(visit func(segment.Ref)) {
-	for t := range c.TablesAfter(0) {
+func (st *Storage) EachRef(visit func(segment.Ref)) {
+	for t := range st.tables.TablesAfter(0) {
 		t.state.RunList.EachRef(visit)
 	}
-	for i := range c.shedding.discarded {
-		c.shedding.discarded[i].EachRef(visit)
+	for i := range st.tables.shedding.discarded {
+		st.tables.shedding.discarded[i].EachRef(visit)
 	}
-	c.shelves.eachRef(visit)
-	c.eachQueuedRef(visit)
-	c.ledger.entries.EachRef(visit)
+	st.tables.shelves.eachRef(visit)
+	st.eachQueuedRef(visit)
+	st.tables.ledger.entries.EachRef(visit)
 }

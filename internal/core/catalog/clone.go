@@ -20,13 +20,13 @@ import (
 var ancestry = registerRecord[wire.Ancestry]("ancestry", nil)
 
 // Parents returns what the cluster was cloned from, then what that was, and so on. It is empty unless this is a clone.
-func (c *Catalog) Parents() []*tampv1.Parent { return ancestry.get(c).GetParents() }
+func (hist *shardHistory) Parents() []*tampv1.Parent { return ancestry.get(hist.parts).GetParents() }
 
-func (c *Catalog) isClone() bool { return len(c.Parents()) > 0 }
+func (hist *shardHistory) isClone() bool { return len(hist.Parents()) > 0 }
 
 // CheckClonesRoot reports why a clone of this state, which is under the parent's root, cannot have a root.
-func (c *Catalog) CheckClonesRoot(root string) error {
-	for _, parent := range append([]*tampv1.Parent{{Root: c.Settings().GetRoot()}}, c.Parents()...) {
+func (rd *Reader) CheckClonesRoot(root string) error {
+	for _, parent := range append([]*tampv1.Parent{{Root: rd.Settings().GetRoot()}}, rd.history.Parents()...) {
 		if err := rules.CheckRootsApart(root, parent.GetRoot()); err != nil {
 			return err
 		}
@@ -36,62 +36,62 @@ func (c *Catalog) CheckClonesRoot(root string) error {
 
 // Clone returns the first state of a clone's shard, given its backup's. It has the tables, with their rows and
 // sequences, and no credentials, exports, jobs or backups. It is fit only to be frozen.
-func (c *Catalog) Clone(genesis *tampv1.Genesis) (*Catalog, error) {
-	next := NewAtLevel(genesis.GetLevel(), c.shard, rules.FirstIncarnation(genesis, c.shard), genesis.GetSettings())
-	if err := c.CheckClonesRoot(next.Settings().GetRoot()); err != nil {
+func (off *Offline) Clone(genesis *tampv1.Genesis) (*Catalog, error) {
+	next := NewAtLevel(genesis.GetLevel(), off.shard, rules.FirstIncarnation(genesis, off.shard), genesis.GetSettings())
+	if err := off.reader.CheckClonesRoot(next.state.Settings().GetRoot()); err != nil {
 		return nil, err
 	}
-	if next.entries++; c.pager.HasDisk() {
-		next.UseDisk(segment.NewWriter(c.pager.Writer().Store()))
+	if next.state.entries++; off.pager.HasDisk() {
+		next.storage.UseDisk(segment.NewWriter(off.pager.Writer().Store()))
 	}
-	ancestry.set(next, &wire.Ancestry{Parents: slices.Insert(slices.Clone(c.Parents()), 0, genesis.GetClonedFrom())})
-	for t := range c.TablesAfter(0) {
+	ancestry.set(next.state.parts, &wire.Ancestry{Parents: slices.Insert(slices.Clone(off.history.Parents()), 0, genesis.GetClonedFrom())})
+	for t := range off.tables.TablesAfter(0) {
 		if t.state.Dropped {
 			continue
 		}
-		if err := next.cloneTable(t); err != nil {
+		if err := next.offline.cloneTable(t); err != nil {
 			return nil, fmt.Errorf("table %q: %w", t.state.Spec.GetName(), err)
 		}
-		next.ShedAtOnce(loadingBytes)
+		next.storage.ShedAtOnce(loadingBytes)
 	}
 	return next, nil
 }
 
-func (c *Catalog) cloneTable(old *Table) (err error) {
-	c.lastTable++
-	t, image := c.addTable(c.tableID(c.lastTable), withDownsamplingPaused(old.state.Spec)), old.Image()
-	c.name(t)
-	c.indexDownsampling(t)
-	c.indexPacks(t)
-	c.setJoining(t, table.WithJoiningPaused(old.state.Joining))
-	c.raiseSequences(t, slices.Collect(image.Producers))
+func (off *Offline) cloneTable(old *Table) (err error) {
+	off.lastTable++
+	t, image := off.applier.addTable(off.tableID(off.lastTable), withDownsamplingPaused(old.state.Spec)), old.Image()
+	off.tables.name(t)
+	off.tables.indexDownsampling(t)
+	off.tables.indexPacks(t)
+	off.tables.setJoining(t, table.WithJoiningPaused(old.state.Joining))
+	off.applier.raiseSequences(t, slices.Collect(image.Producers))
 	changed := old.state.ChangedElsewhere
 	image.UnpackedRuns(func(run *tampv1.Run) bool {
-		e := c.entryOf(t, run)
+		e := off.entryOf(t, run)
 		for _, f := range run.GetFiles() {
-			c.ledger.set(f.GetPath(), e)
+			off.tables.ledger.set(f.GetPath(), e)
 		}
 		t.state.ImportedRuns, t.state.Borrowed, changed = t.state.ImportedRuns+1, true, changed || madeByTamp(run)
 		if old.state.Deletions.GetLast() > 0 {
 			t.state.LastPosition = Position(run.GetPosition()) - 1 // It must stay on its side of each fence.
 		}
-		c.addRuns(t, rules.PackImported(run), table.ImportedOrigin)
-		c.table(t.state.TableID) // A use keeps it awake.
-		c.ShedAtOnce(4 * loadingBytes)
-		err = rules.CheckOutsideRoot(c.Settings().GetRoot(), run)
+		off.applier.addRuns(t, rules.PackImported(run), table.ImportedOrigin)
+		off.tables.table(t.state.TableID) // A use keeps it awake.
+		off.storage.ShedAtOnce(4 * loadingBytes)
+		err = rules.CheckOutsideRoot(off.Settings().GetRoot(), run)
 		return err == nil
 	})
 	t.state.RunList.FlushAll()
-	t.state.ChangedElsewhere = c.Level() >= wire.Level4 && changed
-	c.cloneDeletions(t, old)
+	t.state.ChangedElsewhere = off.Level() >= wire.Level4 && changed
+	off.cloneDeletions(t, old)
 	t.state.MergingPaused, t.state.Importing, t.state.ImportName = old.state.MergingPaused, old.state.Importing, old.state.ImportName
-	c.setRetention(t, old.state.Retention)
+	off.tables.setRetention(t, old.state.Retention)
 	t.state.UnretainedWindowSeconds = old.state.UnretainedWindowSeconds
 	return err
 }
 
 // cloneDeletions keeps the open ones, paused.
-func (c *Catalog) cloneDeletions(t, old *Table) {
+func (off *Offline) cloneDeletions(t, old *Table) {
 	if old.state.Deletions.GetLast() == 0 {
 		return
 	}
@@ -101,5 +101,5 @@ func (c *Catalog) cloneDeletions(t, old *Table) {
 	for _, d := range old.state.Deletions.Open {
 		t.state.Deletions.Open = append(t.state.Deletions.Open, &wire.SavedDeletion{Shown: d.Shown, Filter: d.Filter, Left: d.Left, Sweeps: d.Sweeps, Ordered: d.Ordered})
 	}
-	c.indexDeletions(t)
+	off.tables.indexDeletions(t)
 }

@@ -18,37 +18,37 @@ const (
 
 func init() {
 	register[*wire.Command_CopyCluster]((*wire.Command).GetCopyCluster, command[*wire.ClusterRecord]{
-		check: rules.CheckCluster, apply: (*Catalog).copyCluster,
+		check: rules.CheckCluster, apply: (*applier).copyCluster,
 	})
 	register[*wire.Command_Configure]((*wire.Command).GetConfigure, command[*tampv1.ConfigureRequest]{
 		check: func(req *tampv1.ConfigureRequest) error { return rules.CheckSettings(req.GetSettings()) },
-		apply: func(c *Catalog, req *tampv1.ConfigureRequest) *wire.Outcome { return c.configure(req.GetSettings()) },
+		apply: func(ap *applier, req *tampv1.ConfigureRequest) *wire.Outcome { return ap.configure(req.GetSettings()) },
 		level: levelOfSettings,
 	})
 }
 
 // Cluster returns this shard's copy of the cluster record. It must not be changed.
-func (c *Catalog) Cluster() *wire.ClusterRecord { return c.cluster.Message() }
+func (sh *shared) Cluster() *wire.ClusterRecord { return sh.cluster.Message() }
 
 // Credentials returns the list, which may be nil. It must not be changed.
-func (c *Catalog) Credentials() *tampv1.CredentialList { return c.credentials.List }
+func (sh *shared) Credentials() *tampv1.CredentialList { return sh.credentials.List }
 
 // NeedsCopy reports whether a record would change this shard's.
-func (c *Catalog) NeedsCopy(record *wire.ClusterRecord) bool {
-	return c.cluster.Merge(record, c.shard) != c.cluster
+func (rd *Reader) NeedsCopy(record *wire.ClusterRecord) bool {
+	return rd.cluster.Merge(record, rd.shard) != rd.cluster
 }
 
 // copyCluster takes another shard's record.
-func (c *Catalog) copyCluster(record *wire.ClusterRecord) *wire.Outcome {
-	return c.setCluster(c.cluster.Merge(record, c.shard))
+func (ap *applier) copyCluster(record *wire.ClusterRecord) *wire.Outcome {
+	return ap.setCluster(ap.cluster.Merge(record, ap.shard))
 }
 
-func (c *Catalog) configure(changes *tampv1.Settings) *wire.Outcome {
-	next, refusal := c.cluster.Configure(changes, len(c.incarnations)-1)
+func (ap *applier) configure(changes *tampv1.Settings) *wire.Outcome {
+	next, refusal := ap.cluster.Configure(changes, len(ap.incarnations)-1)
 	if refusal != nil {
 		return refusal
 	}
-	return c.setCluster(next)
+	return ap.setCluster(next)
 }
 
 // checkRise refuses a logged command that leads beyond this release. Anyone may come upon one in the store.
@@ -62,22 +62,22 @@ func checkRise(cmd *wire.Command) error {
 	return nil
 }
 
-func (c *Catalog) setCluster(next cluster.Record) *wire.Outcome {
+func (ap *applier) setCluster(next cluster.Record) *wire.Outcome {
 	if next.Level > wire.Level {
 		// Going on would apply later entries by the wrong rules. Peers refuse such a node, so this is a last defence.
 		panic(fmt.Sprintf("the log rises to level %d, and this release knows only level %d: upgrade this node", next.Level, wire.Level))
 	}
-	if next.Settings != c.Settings() {
-		if next.Settings.GetDeleteDelayMs() != c.Settings().GetDeleteDelayMs() {
-			c.keepPromise()
+	if next.Settings != ap.Settings() {
+		if next.Settings.GetDeleteDelayMs() != ap.Settings().GetDeleteDelayMs() {
+			ap.keepPromise()
 		}
-		c.epoch++
+		ap.leases.cacheVersion++
 	}
-	oldSettings, old, oldLevel := c.Settings(), c.Settings().GetStore(), c.Level()
-	if c.cluster = next; !old.SameObjects(next.Settings.GetStore()) {
-		c.leaveStore(old)
+	oldSettings, old, oldLevel := ap.Settings(), ap.Settings().GetStore(), ap.Level()
+	if ap.cluster = next; !old.SameObjects(next.Settings.GetStore()) {
+		ap.leaveStore(old)
 	}
-	c.noteEarlierCopies(oldLevel)
-	c.followStoreLease(oldSettings)
-	return &wire.Outcome{Cluster: c.Cluster()}
+	ap.tables.noteEarlierCopies(oldLevel)
+	ap.history.followStoreLease(oldSettings)
+	return &wire.Outcome{Cluster: ap.Cluster()}
 }

@@ -25,8 +25,8 @@ func TestCopiesOfTheClusterRecordMayComeInAnyOrder(t *testing.T) {
 			applyOne(other, &wire.Command{Op: &wire.Command_CopyCluster{CopyCluster: records[i/2]}})
 			other = reloaded(t, other)
 		}
-		if !proto.Equal(other.Cluster(), first.Cluster()) {
-			t.Fatalf("seed %d left %v", seed, other.Cluster())
+		if !proto.Equal(other.Reader().Cluster(), first.Reader().Cluster()) {
+			t.Fatalf("seed %d left %v", seed, other.Reader().Cluster())
 		}
 	}
 	if CheckCommand(&wire.Command{Op: &wire.Command_CopyCluster{CopyCluster: &wire.ClusterRecord{Level: wire.Level + 1}}}) == nil {
@@ -43,7 +43,7 @@ func TestARequestWithAFieldOfALaterReleaseIsRefused(t *testing.T) {
 	if err := CheckCommand(cmd); err == nil || !strings.Contains(err.Error(), "a field that this release does not know") {
 		t.Errorf("the check says %v", err)
 	}
-	if c := New(0, 1, nil); c.RefuseAboveLevel(cmd) != nil || c.RefuseAboveLevel(wire.TrialCommand(1)) == nil {
+	if c := New(0, 1, nil); c.Reader().RefuseAboveLevel(cmd) != nil || c.Reader().RefuseAboveLevel(wire.TrialCommand(1)) == nil {
 		t.Error("a leader must refuse exactly what is above its level")
 	}
 }

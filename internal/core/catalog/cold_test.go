@@ -23,7 +23,7 @@ type coldReplica struct {
 func onDisk(t testing.TB, c *Catalog) *coldReplica {
 	r := &coldReplica{c, t, segment.NewMemory()}
 	r.store.SegmentBytes = 6 << 10
-	c.UseDisk(segment.NewWriter(r.store))
+	c.Storage().UseDisk(segment.NewWriter(r.store))
 	return r
 }
 
@@ -37,8 +37,8 @@ func (r *coldReplica) must(err error) {
 // until does the reads that an attempt asks for, until it succeeds.
 func (r *coldReplica) until(attempt func() bool) {
 	for !attempt() {
-		for _, ref := range r.pager.TakeWanted() {
-			r.pager.Arrived(ref, r.pager.View().Read(ref))
+		for _, ref := range r.state.pager.TakeWanted() {
+			r.state.pager.Arrived(ref, r.state.pager.View().Read(ref))
 		}
 	}
 }
@@ -46,21 +46,21 @@ func (r *coldReplica) until(attempt func() bool) {
 func (r *coldReplica) replay(data []byte) {
 	entry, err := wire.ReadEntry(data)
 	r.must(err)
-	r.until(func() bool { return r.Ready(new(entry)) })
+	r.until(func() bool { return r.Reader().Ready(new(entry)) })
 	_, err = r.Replay(&entry)
 	r.must(err)
 }
 
 func (r *coldReplica) sweep() {
-	r.KeepWithin(0)
-	r.ShedIdle()
-	r.until(func() bool { return !r.Shed() })
+	r.Storage().KeepWithin(0)
+	r.Storage().ShedIdle()
+	r.until(func() bool { return !r.Storage().Shed() })
 }
 
 func (r *coldReplica) restart() {
 	var file bytes.Buffer
-	r.until(r.PrepareRoot)
-	_, err := r.pager.Writer().Checkpoint(r.RootNow()).WriteTo(&file)
+	r.until(r.Storage().PrepareRoot)
+	_, err := r.state.pager.Writer().Checkpoint(r.Storage().RootNow()).WriteTo(&file)
 	r.must(err)
 	from := bufio.NewReader(&file)
 	disk, err := segment.Open(from, r.store)
@@ -70,7 +70,7 @@ func (r *coldReplica) restart() {
 }
 
 func (r *coldReplica) clean() {
-	disk := r.pager.Writer()
+	disk := r.state.pager.Writer()
 	victim, lane := disk.Victim(false)
 	if victim == 0 {
 		return
@@ -78,9 +78,9 @@ func (r *coldReplica) clean() {
 	items, err := disk.Set().Items(victim)
 	r.must(err)
 	for _, item := range items {
-		r.until(func() bool { return r.Move(lane, item.Owner, item.Ref, item.Data) })
+		r.until(func() bool { return r.Storage().Move(lane, item.Owner, item.Ref, item.Data) })
 	}
-	if r.until(r.PrepareRoot); disk.Has(victim) {
+	if r.until(r.Storage().PrepareRoot); disk.Has(victim) {
 		r.t.Fatalf("a segment of lane %d is still in use after its items were moved", lane)
 	}
 }
@@ -96,18 +96,18 @@ func TestAColdFollowerAppliesAnyLogAlikeAndNeverWaits(t *testing.T) {
 			for range s.IntN(4) {
 				r.sweep()
 			}
-			if slept += r.sleepers.tables; s.IntN(10) == 0 {
+			if slept += r.state.tables.sleepers.tables; s.IntN(10) == 0 {
 				r.clean()
 			}
-			reads, stalls := r.pager.Counts()
-			if stalls > 0 || r.Digest() != s.c.Digest() {
+			reads, stalls := r.state.pager.Counts()
+			if stalls > 0 || r.Storage().Digest() != s.c.Storage().Digest() {
 				entry, _ := wire.DecodeEntry(data)
 				t.Fatalf("seed %d, entry %d: there were %d stalls, or the digests differ: %.2000v", seed, i, stalls, entry)
 			}
 			if s.IntN(30) == 0 {
 				allReads += reads
 				r.restart()
-				if r.must(r.Check()); !bytes.Equal(snapshotOf(t, r.Catalog), snapshotOf(t, s.c)) {
+				if r.must(r.Reader().Check()); !bytes.Equal(snapshotOf(t, r.Catalog), snapshotOf(t, s.c)) {
 					t.Fatalf("seed %d, entry %d: the replicas differ", seed, i)
 				}
 			}
@@ -132,7 +132,7 @@ func TestAnIdleTableCostsLittleMoreThanItsHeader(t *testing.T) {
 	}
 	r.sweep()
 	r.sweep()
-	if each := (heap() - before) / tables; each > 300 || r.sleepers.tables != tables {
-		t.Errorf("%d tables sleep, in %d bytes each", r.sleepers.tables, each)
+	if each := (heap() - before) / tables; each > 300 || r.state.tables.sleepers.tables != tables {
+		t.Errorf("%d tables sleep, in %d bytes each", r.state.tables.sleepers.tables, each)
 	}
 }

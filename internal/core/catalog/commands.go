@@ -26,20 +26,20 @@ type command[R any] struct {
 	shard   func(R) uint32
 
 	// gate returns its refusal in the shard's phase, or nil: RefuseWrite or RefuseRead. With none, it passes in any phase.
-	gate func(*Catalog) *wire.Outcome
+	gate func(*shardState) *wire.Outcome
 	// grows marks a request for more files or tables, which waits while coordinators are short of memory or disk.
 	grows bool
 	// needs reads all that applying it may, apart from the runs that jobs hold: see needs.go.
-	needs func(*Catalog, R)
+	needs func(*lookahead, R)
 	// needsAs is needs for a kind that is applied by applyAs.
-	needsAs func(*Catalog, *wire.Command)
+	needsAs func(*lookahead, *wire.Command)
 	// work estimates what applying it now would cost beyond its size: see work.go.
-	work func(*Catalog, R) int
+	work func(*lookahead, R) int
 
 	// apply judges the request again, and changes the state. It must be deterministic. A kind that is never logged has neither.
-	apply func(*Catalog, R) *wire.Outcome
+	apply func(*applier, R) *wire.Outcome
 	// applyAs is apply for a kind that also needs the command's owner or another of its common fields.
-	applyAs func(*Catalog, *wire.Command, R) *wire.Outcome
+	applyAs func(*applier, *wire.Command, R) *wire.Outcome
 }
 
 // commands is the one table of commands, by the type of their Op. It is filled while the program starts.
@@ -55,16 +55,16 @@ func register[O, R any](get func(*wire.Command) R, k command[R]) {
 		frequent: k.frequent, grows: k.grows, gate: k.gate, needs: k.needsAs, level: after(get, k.level),
 	}
 	if k.needs != nil {
-		entry.needs = func(c *Catalog, cmd *wire.Command) { k.needs(c, get(cmd)) }
+		entry.needs = func(la *lookahead, cmd *wire.Command) { k.needs(la, get(cmd)) }
 	}
 	if k.work != nil {
-		entry.work = func(c *Catalog, cmd *wire.Command) int { return k.work(c, get(cmd)) }
+		entry.work = func(la *lookahead, cmd *wire.Command) int { return k.work(la, get(cmd)) }
 	}
 	switch {
 	case k.apply != nil:
-		entry.apply = func(c *Catalog, cmd *wire.Command) *wire.Outcome { return k.apply(c, get(cmd)) }
+		entry.apply = func(ap *applier, cmd *wire.Command) *wire.Outcome { return k.apply(ap, get(cmd)) }
 	case k.applyAs != nil:
-		entry.apply = func(c *Catalog, cmd *wire.Command) *wire.Outcome { return k.applyAs(c, cmd, get(cmd)) }
+		entry.apply = func(ap *applier, cmd *wire.Command) *wire.Outcome { return k.applyAs(ap, cmd, get(cmd)) }
 	}
 	commands[reflect.TypeFor[O]()] = entry
 }
@@ -137,10 +137,10 @@ func TableNameOf(cmd *wire.Command) string {
 }
 
 // TableOf returns the id of the table that a command names or gives the id of, or 0.
-func (c *Catalog) TableOf(cmd *wire.Command) TableID {
+func (ts *tableSet) TableOf(cmd *wire.Command) TableID {
 	switch k := kindOf(cmd); {
 	case k.table != nil:
-		return c.byName[k.table(cmd)]
+		return ts.byName[k.table(cmd)]
 	case k.tableID != nil:
 		return TableID(k.tableID(cmd))
 	}
@@ -150,12 +150,12 @@ func (c *Catalog) TableOf(cmd *wire.Command) TableID {
 // Grows reports whether a command asks for more files or tables.
 func Grows(cmd *wire.Command) bool { return kindOf(cmd).grows }
 
-func (c *Catalog) apply(cmd *wire.Command) *wire.Outcome {
+func (ap *applier) apply(cmd *wire.Command) *wire.Outcome {
 	if k := kindOf(cmd); k.apply != nil {
-		return k.apply(c, cmd)
+		return k.apply(ap, cmd)
 	}
 	if rules.IsTrial(cmd) {
-		return c.applyTrial(cmd)
+		return ap.applyTrial(cmd)
 	}
 	// A leader logs only what it knows. Skipping a newer release's command would fork the replicas.
 	panic(fmt.Sprintf("the log holds a command that this release does not know (%v): upgrade this node", cmd))

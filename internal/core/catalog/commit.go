@@ -13,26 +13,26 @@ func init() {
 }
 
 // commit judges one result. Nothing changes unless all of it is sound. It then returns nil, and sets committedAt.
-func (c *Catalog) commit(owner uint64, result *wire.Result) *wire.Outcome {
-	l, earlier, answer := c.findLease(owner, result.Token)
+func (ap *applier) commit(owner uint64, result *wire.Result) *wire.Outcome {
+	l, earlier, answer := ap.findLease(owner, result.Token)
 	switch {
 	case l == nil:
-		return cmp.Or(c.answerTo(earlier, result), answer)
+		return cmp.Or(ap.answerTo(earlier, result), answer)
 	case l.kind == wire.LeaseKind_LEASE_KIND_PIN:
 		return invalid("a pin has nothing to commit")
-	case c.faultOf(result, l.table) != "":
-		return invalid("%s", c.faultOf(result, l.table))
+	case ap.faultOf(result, l.table) != "":
+		return invalid("%s", ap.faultOf(result, l.table))
 	case result.Rare.GetUnchanged() && !l.job.mayKeepInputs(result):
 		return invalid("only a job that deletes rows can leave its inputs unchanged, and it then has no outputs and no drops")
-	case result.Runs != "" && c.Fenced():
-		return c.endLate(l, fencedReason)
+	case result.Runs != "" && ap.Fenced():
+		return ap.endLate(l, fencedReason)
 	}
-	from := Origin{Incarnation: c.Incarnation(), Counter: l.counter}
+	from := Origin{Incarnation: ap.Incarnation(), Counter: l.counter}
 	if in := (table.Folder{Root: result.Root, TableID: result.Table}); in.TableID != 0 && in != l.table.state.Folder {
 		return invalid("the paths start with %q, and not with the lease's prefix, %q", in.Path(from, ""), l.table.state.Path(from, ""))
 	}
-	if c.isPacked(result) {
-		if answer := c.judgePacked(l, result, from); answer != nil {
+	if ap.isPacked(result) {
+		if answer := ap.judgePacked(l, result, from); answer != nil {
 			return answer
 		}
 	}
@@ -40,33 +40,33 @@ func (c *Catalog) commit(owner uint64, result *wire.Result) *wire.Outcome {
 	isJob := l.job != nil
 	switch {
 	case isJob:
-		fault = c.commitAttempt(l, result, from)
+		fault = ap.commitAttempt(l, result, from)
 	case result.Rare.GetReplaces() != "":
-		fault = c.commitReplacement(l, result, from)
+		fault = ap.commitReplacement(l, result, from)
 	default:
-		fault = c.commitIngest(l, result, from, nil)
+		fault = ap.commitIngest(l, result, from, nil)
 	}
 	if fault != nil {
 		return fault
 	}
 	committed := committedVerdict(l.table.state.Version, wholeFingerprint(result))
-	if isJob && c.Level() >= wire.Level4 {
+	if isJob && ap.Level() >= wire.Level4 {
 		committed.state |= ofJob
 	}
-	c.closeLease(l, committed)
-	c.committedAt = l.table.state.Version
+	ap.closeLease(l, committed)
+	ap.committedAt = l.table.state.Version
 	return nil
 }
 
 // MergedRuns counts the runs that jobs have taken from the backlog since this copy was loaded. It is no part of the state.
-func (c *Catalog) MergedRuns() uint64 { return c.mergedRuns }
+func (rd *Reader) MergedRuns() uint64 { return rd.mergedRuns }
 
-func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from Origin) *wire.Outcome {
+func (ap *applier) commitAttempt(l *lease, req *wire.Result, from Origin) *wire.Outcome {
 	j, t, packed := l.job, l.table, req.Runs
-	if Blocked(c.Settings(), j.build) {
-		return c.endLate(l, "an operator has blocked the worker's build")
+	if Blocked(ap.Settings(), j.build) {
+		return ap.endLate(l, "an operator has blocked the worker's build")
 	}
-	in, out := c.leavingRuns.read(j.checkedInputs(), c.backups.InForce(), j), sumRuns(packed)
+	in, out := ap.leavingRuns.read(j.checkedInputs(), ap.holds.backups.InForce(), j), sumRuns(packed)
 	switch {
 	case out.Runs > 1:
 		return invalid("a job's outputs are one run, not %d", out.Runs)
@@ -74,40 +74,40 @@ func (c *Catalog) commitAttempt(l *lease, req *wire.Result, from Origin) *wire.O
 		return invalid("only an ingest has a producer, or a path or cells to replace")
 	case req.Rare.GetColumns() != nil || isGuarded(req):
 		return invalid("only an ingest can declare columns, or give the version that it read")
-	case req.InputsHash == 0 && c.HasSafeDefaults():
+	case req.InputsHash == 0 && ap.HasSafeDefaults():
 		return invalid("the result has no inputs_hash, so nothing shows that the worker read the job's own inputs: upgrade the worker, or have it give that hash")
 	case req.InputsHash != 0 && req.InputsHash != in.inputsHash:
 		return invalid("the worker was given other files than the job's inputs, so some machine's memory may be faulty")
 	}
 	if j.Slice() != nil {
-		return c.commitSlice(l, req, in.contents, out, from)
+		return ap.commitSlice(l, req, in.contents, out, from)
 	}
 	if fault := checkConservation(j, &in.contents, &out, req.Drops); fault != nil && !req.Rare.GetUnchanged() {
 		return fault
 	}
 
-	if c.acceptAttempt(j); req.Rare.GetUnchanged() {
-		c.keepInputs(j)
+	if ap.leases.acceptAttempt(j); req.Rare.GetUnchanged() {
+		ap.keepInputs(j)
 		return nil
 	}
 	backlog := t.Backlog()
-	c.replaceInputs(j, in, c.outputsOf(j, req, &in.contents, from), from, makingOf(j, req.Drops))
-	c.countMerged(t, backlog, &in.contents, &out)
+	ap.replaceInputs(j, in, ap.outputsOf(j, req, &in.contents, from), from, makingOf(j, req.Drops))
+	ap.countMerged(t, backlog, &in.contents, &out)
 	t.state.DeletedRows += req.Drops.Deleted
 	return nil
 }
 
 // acceptAttempt accounts for a result that is sound.
-func (c *Catalog) acceptAttempt(j *Job) {
-	c.reportEnd(j, AttemptEnd{Committed: true})
+func (lb *leaseBook) acceptAttempt(j *Job) {
+	lb.reportEnd(j, AttemptEnd{Committed: true})
 	for _, counter := range j.Trouble.GetCounters() {
-		c.verdicts.supersede(counter)
+		lb.verdicts.supersede(counter)
 	}
-	c.totals.CommittedJobs++
+	lb.totals.CommittedJobs++
 }
 
 // outputsOf returns the files of a job's result as they will be listed. They last until newFiles is next called.
-func (c *Catalog) outputsOf(j *Job, req *wire.Result, in *contents, from Origin) []File {
+func (ap *applier) outputsOf(j *Job, req *wire.Result, in *contents, from Origin) []File {
 	if req.Runs == "" {
 		return nil
 	}
@@ -116,7 +116,7 @@ func (c *Catalog) outputsOf(j *Job, req *wire.Result, in *contents, from Origin)
 		return nil
 	}
 	flags := runstore.FlagIf(j.mayDropTombstones || in.tombstones == runstore.NoTombstones, runstore.Purged)
-	files := c.newFiles(&run, runstore.Maker{Origin: from, Build: c.numberBuild(j.Table, j.build)}, flags)
+	files := ap.newFiles(&run, runstore.Maker{Origin: from, Build: ap.numberBuild(j.Table, j.build)}, flags)
 	if j.stampOutputs(files); flags == 0 {
 		markHidingDeleted(j.inputs, files, req.Drops.Overwritten > 0)
 	}
@@ -124,53 +124,53 @@ func (c *Catalog) outputsOf(j *Job, req *wire.Result, in *contents, from Origin)
 }
 
 // countMerged follows the replacement of some inputs in a table that had this backlog before.
-func (c *Catalog) countMerged(t *Table, backlog uint64, in, out *contents) {
-	c.mergedRuns += backlog - min(backlog, t.Backlog())
-	c.totals.RetiredFiles += in.Files - min(in.Files, out.Files)
-	c.totals.MergedBytes += out.Bytes
+func (ap *applier) countMerged(t *Table, backlog uint64, in, out *contents) {
+	ap.mergedRuns += backlog - min(backlog, t.Backlog())
+	ap.totals.RetiredFiles += in.Files - min(in.Files, out.Files)
+	ap.totals.MergedBytes += out.Bytes
 	t.state.MergedBytes += out.Bytes
 }
 
 // replaceInputs ends a job by putting new files in the place of its inputs.
-func (c *Catalog) replaceInputs(j *Job, in *leavingRuns, files []File, from Origin, making runstore.Making) {
+func (ap *applier) replaceInputs(j *Job, in *leavingRuns, files []File, from Origin, making runstore.Making) {
 	t, output := j.Table, j.output(len(files))
-	c.endJob(j)
-	c.discardMerged(t, in, files, making, Successor{From: from, At: output})
+	ap.endJob(j)
+	ap.discardMerged(t, in, files, making, Successor{From: from, At: output})
 	if j.merge != nil {
-		c.commitPart(j, output, files)
+		ap.commitPart(j, output, files)
 		return
 	}
 	facts := in.facts
 	facts.Last, facts.Probed = j.lastAdjacentNumber(facts.Last), j.mayDropTombstones && in.probe.Probed()
-	c.buf = t.state.AppendLive(c.buf[:0], output, facts, files)
-	around, replaced := c.replaceCell(t, j.spans[0], in, c.buf)
+	ap.buf = t.state.AppendLive(ap.buf[:0], output, facts, files)
+	around, replaced := ap.replaceCell(t, j.spans[0], in, ap.buf)
 	if !replaced {
-		around = c.replaceRuns(t, j.spans[0], c.buf)
+		around = ap.replaceRuns(t, j.spans[0], ap.buf)
 	}
-	c.noteIfMergedAway(t, output.Cell, facts.Written, around)
-	c.observer.Freed(t, j.spans[0], around)
+	ap.noteIfMergedAway(t, output.Cell, facts.Written, around)
+	ap.observer.Freed(t, j.spans[0], around)
 	for _, s := range j.spans[1:] {
-		c.observer.Freed(t, s, c.replaceRuns(t, s, nil))
+		ap.observer.Freed(t, s, ap.replaceRuns(t, s, nil))
 	}
 }
 
 // replaceCell is replaceRuns for inputs that are all of a cell and of its slab, as most are. They have just been checked and measured.
-func (c *Catalog) replaceCell(t *Table, s Span, in *leavingRuns, packed []byte) (runs []Run, replaced bool) {
-	if len(packed) == 0 || len(undoing.of(c).epochs) > 0 {
+func (ap *applier) replaceCell(t *Table, s Span, in *leavingRuns, packed []byte) (runs []Run, replaced bool) {
+	if len(packed) == 0 || len(undoing.of(ap.parts).epochs) > 0 {
 		return nil, false
 	}
 	output, replaced := t.state.RunList.ReplaceCell(s.Cell, in.packed, packed)
 	if !replaced {
 		return nil, false
 	}
-	c.raiseVersion(t)
-	c.noteChange(t, s)
-	c.newRuns = append(c.newRuns[:0], output)
+	ap.raiseVersion(t)
+	ap.noteChange(t, s)
+	ap.newRuns = append(ap.newRuns[:0], output)
 	before := in.Size
 	before.OverlaidRows = in.pairs.OverlaidRows
-	after, _ := t.state.MeasureRuns(c.newRuns)
-	c.setSize(t, t.state.Size.Minus(before.Minus(after)), t.state.Pairs-in.pairs.Pairs)
-	return c.newRuns, true
+	after, _ := t.state.MeasureRuns(ap.newRuns)
+	ap.tables.setSize(t, t.state.Size.Minus(before.Minus(after)), t.state.Pairs-in.pairs.Pairs)
+	return ap.newRuns, true
 }
 
 // lastAdjacentNumber returns the last number of the last input that no other run parts from the first. The output takes

@@ -26,9 +26,9 @@ const condemnStepRemovals = 1 << 16
 
 func init() {
 	register[*wire.Command_Condemn]((*wire.Command).GetCondemn, command[*wire.Condemn]{
-		check: unchecked[*wire.Condemn], tableID: (*wire.Condemn).GetTable, apply: (*Catalog).condemn,
-		needs: func(c *Catalog, req *wire.Condemn) {
-			if t := c.table(TableID(req.GetTable())); t != nil {
+		check: unchecked[*wire.Condemn], tableID: (*wire.Condemn).GetTable, apply: (*applier).condemn,
+		needs: func(la *lookahead, req *wire.Condemn) {
+			if t := la.tables.table(TableID(req.GetTable())); t != nil {
 				t.state.Garbage.Queue().Need(req.GetThrough()-1, req.GetThrough())
 			}
 		},
@@ -37,12 +37,12 @@ func init() {
 
 // Condemnations returns a function that any goroutine may call. It reads the garbage which has fallen due, in up to
 // limit tables, and returns the commands that condemn it.
-func (c *Catalog) Condemnations(limit int) func() []*wire.Command {
+func (rd *Reader) Condemnations(limit int) func() []*wire.Command {
 	var tables []func() *wire.Condemn
-	if !c.deletingStopped() && c.HasStore() {
-		for t := range c.dueTables {
-			if t.state.Garbage.Last() > t.state.CondemnedThrough() && c.mayCondemnMore(t) {
-				tables = append(tables, c.condemnationOf(t))
+	if !rd.history.deletingStopped() && rd.HasStore() {
+		for t := range rd.dueTables {
+			if t.state.Garbage.Last() > t.state.CondemnedThrough() && rd.history.mayCondemnMore(t) {
+				tables = append(tables, rd.condemnationOf(t))
 			}
 		}
 	}
@@ -56,10 +56,10 @@ func (c *Catalog) Condemnations(limit int) func() []*wire.Command {
 	}
 }
 
-func (c *Catalog) condemnationOf(t *Table) func() *wire.Condemn {
-	req := &wire.Condemn{Table: uint64(t.state.TableID), Incarnation: c.Incarnation()}
-	records, condemned, due := *t.state.Garbage.Queue(), t.state.CondemnedThrough(), c.dueOf(t)
-	records.Freeze(c.pager.View())
+func (rd *Reader) condemnationOf(t *Table) func() *wire.Condemn {
+	req := &wire.Condemn{Table: uint64(t.state.TableID), Incarnation: rd.Incarnation()}
+	records, condemned, due := *t.state.Garbage.Queue(), t.state.CondemnedThrough(), rd.holds.dueOf(t)
+	records.Freeze(rd.pager.View())
 	records.Cache()
 	return func() *wire.Condemn {
 		for number, packed := range records.After(condemned) {
@@ -73,10 +73,10 @@ func (c *Catalog) condemnationOf(t *Table) func() *wire.Condemn {
 }
 
 // AllCondemned reports whether no garbage is left to condemn, apart from that of tables which a pause or a pin holds up.
-func (c *Catalog) AllCondemned() bool {
+func (rd *Reader) AllCondemned() bool {
 	all := true
-	c.dueGarbage.Reverse(func(head table.TimedID) bool {
-		t := c.wakeBriefly(TableID(head.ID))
+	rd.tables.dueGarbage.Reverse(func(head table.TimedID) bool {
+		t := rd.tables.wakeBriefly(TableID(head.ID))
 		all = t.state.CondemnedThrough() >= t.state.Garbage.Last()
 		return all
 	})
@@ -84,52 +84,52 @@ func (c *Catalog) AllCondemned() bool {
 }
 
 // AwaitingLink counts the removals that are condemned, and cannot go until a link has that, in the tables of some condemnations.
-func (c *Catalog) AwaitingLink(condemnations []*wire.Command) (removals uint64) {
+func (rd *Reader) AwaitingLink(condemnations []*wire.Command) (removals uint64) {
 	for _, cmd := range condemnations {
-		if t := c.wakeBriefly(TableID(cmd.GetCondemn().GetTable())); t != nil {
-			removals += t.state.Condemned.GetThrough() - min(t.state.Condemned.GetThrough(), c.deletableThrough(t))
+		if t := rd.tables.wakeBriefly(TableID(cmd.GetCondemn().GetTable())); t != nil {
+			removals += t.state.Condemned.GetThrough() - min(t.state.Condemned.GetThrough(), rd.history.deletableThrough(t))
 		}
 	}
 	return removals
 }
 
 // mayCondemnMore is false while an earlier condemnation's link is on its way. Adding to that would keep it waiting for ever.
-func (c *Catalog) mayCondemnMore(t *Table) bool {
+func (hist *shardHistory) mayCondemnMore(t *Table) bool {
 	link := t.state.Condemned.GetLink()
-	return link == c.chain.Next() || c.chain.IsAgreed(link)
+	return link == hist.chain.Next() || hist.chain.IsAgreed(link)
 }
 
 // dueThrough reports whether the removals up to a number are due. Their times and stamps only rise, so it reads just the last.
-func (c *Catalog) dueThrough(t *Table, number uint64) bool {
+func (ap *applier) dueThrough(t *Table, number uint64) bool {
 	for _, packed := range t.state.Garbage.PackedAfter(number - 1) {
-		return c.dueOf(t).Covers(garbage.Parse(packed))
+		return ap.holds.dueOf(t).Covers(garbage.Parse(packed))
 	}
 	return false
 }
 
-func (c *Catalog) condemn(req *wire.Condemn) *wire.Outcome {
-	t := c.table(TableID(req.GetTable()))
-	if t == nil || req.GetIncarnation() != c.Incarnation() || t.state.DeletingPaused || c.deletingStopped() || !c.mayCondemnMore(t) {
+func (ap *applier) condemn(req *wire.Condemn) *wire.Outcome {
+	t := ap.tables.table(TableID(req.GetTable()))
+	if t == nil || req.GetIncarnation() != ap.Incarnation() || t.state.DeletingPaused || ap.history.deletingStopped() || !ap.history.mayCondemnMore(t) {
 		return &wire.Outcome{}
 	}
-	if through := req.GetThrough(); through > t.state.CondemnedThrough() && c.dueThrough(t, through) {
-		c.touch(t)
+	if through := req.GetThrough(); through > t.state.CondemnedThrough() && ap.dueThrough(t, through) {
+		ap.touch(t)
 		passed, _ := slices.BinarySearch(t.state.Condemned.GetAhead(), through+1)
-		t.state.Condemned = &wire.Condemned{Through: through, Link: c.chain.Next(), Earlier: c.deletableThrough(t), Ahead: t.state.Condemned.GetAhead()[passed:]}
+		t.state.Condemned = &wire.Condemned{Through: through, Link: ap.history.chain.Next(), Earlier: ap.history.deletableThrough(t), Ahead: t.state.Condemned.GetAhead()[passed:]}
 		// In a full store, a link is written only when one is wanted. And an entry that names a link counts as no change since.
-		if c.chain.GetFull() || c.cut != nil && c.Level() >= wire.Level4 {
-			c.wantLink()
+		if ap.history.chain.GetFull() || ap.history.cut != nil && ap.Level() >= wire.Level4 {
+			ap.history.wantLink()
 		}
 	}
 	return &wire.Outcome{}
 }
 
 // deletableThrough returns the number of the last removal that every later history will have condemned too.
-func (c *Catalog) deletableThrough(t *Table) uint64 {
+func (hist *shardHistory) deletableThrough(t *Table) uint64 {
 	switch {
-	case !c.HasStore():
+	case !hist.HasStore():
 		return t.state.Garbage.Last()
-	case c.chain.IsAgreed(t.state.Condemned.GetLink()):
+	case hist.chain.IsAgreed(t.state.Condemned.GetLink()):
 		return t.state.Condemned.GetThrough()
 	}
 	return t.state.Condemned.GetEarlier()

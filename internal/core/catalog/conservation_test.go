@@ -102,7 +102,7 @@ func TestAnAppendOnlyTableDropsDigestsOnlyWhereItsMergesConvert(t *testing.T) {
 			applyLines(t, c, `create_table {spec {name: "t" merge_rule: MERGE_RULE_APPEND_ONLY `+test.spec+`}}`)
 			applyLines(t, c, `begin_ingest {table: "t" capabilities: "parquet+cells"}`,
 				fmt.Sprintf(`commit {#1 runs {file(1, a, 1, k, k %s)} runs {file(1, b, 1, k, k %[1]s)}}`, test.in),
-				fmt.Sprintf(`grant {table: 64 positions: [1, 2] capability: %q}`, c.Table("t").NeededOfWorkers()))
+				fmt.Sprintf(`grant {table: 64 positions: [1, 2] capability: %q}`, c.Reader().Table("t").NeededOfWorkers()))
 			got := describe(applyLines(t, c, fmt.Sprintf(`commit {#2 runs {file(2, x, 2, k, k %s)} drops {%s}}`, test.out, test.drops)))
 			if !strings.HasPrefix(got, test.want) || strings.Contains(got, "token") {
 				t.Errorf("got %s, want %s", got, test.want)

@@ -16,42 +16,42 @@ import (
 // that table: the source's files still have the rows that are deleted from the copy, and another restore would bring them back.
 // So each shard lists its copies, and keeps a forgotten one's deletions for as long as any backup from before.
 
-var copies = registerRecord("copies", func(_ *Catalog, all *wire.Copies) error {
+var copies = registerRecord("copies", func(_ *shardState, all *wire.Copies) error {
 	if !slices.IsSortedFunc(all.All, func(a, b *wire.Copy) int { return cmp.Compare(a.GetShown().GetId(), b.GetShown().GetId()) }) {
 		return errors.New("the copies are out of order")
 	}
 	return nil
 })
 
-func (c *Catalog) findCopy(id TableID) (index int, found bool) {
-	return slices.BinarySearchFunc(copies.get(c).GetAll(), uint64(id), func(listed *wire.Copy, id uint64) int { return cmp.Compare(listed.Shown.Id, id) })
+func (ts *tableSet) findCopy(id TableID) (index int, found bool) {
+	return slices.BinarySearchFunc(copies.get(ts.parts).GetAll(), uint64(id), func(listed *wire.Copy, id uint64) int { return cmp.Compare(listed.Shown.Id, id) })
 }
 
 // noteCopy follows a table's creation. An early release's restore shows only by its producer, so it also precedes a deletion and the drop.
-func (c *Catalog) noteCopy(t *Table) {
-	if i, listed := c.findCopy(t.state.TableID); !listed && c.Level() >= wire.Level4 && t.state.SourceTable() != 0 {
-		c.setCopies(slices.Insert(slices.Clone(copies.get(c).GetAll()), i, t.state.AsListedCopy()))
+func (ts *tableSet) noteCopy(t *Table) {
+	if i, listed := ts.findCopy(t.state.TableID); !listed && ts.Level() >= wire.Level4 && t.state.SourceTable() != 0 {
+		ts.setCopies(slices.Insert(slices.Clone(copies.get(ts.parts).GetAll()), i, t.state.AsListedCopy()))
 	}
 }
 
-func (c *Catalog) setCopies(all []*wire.Copy) {
-	copies.set(c, &wire.Copies{All: all})
+func (ts *tableSet) setCopies(all []*wire.Copy) {
+	copies.set(ts.parts, &wire.Copies{All: all})
 }
 
 // noteRevived lists a table that a rewind has put after its copies, or later ones of its name, since the ids no longer give their order.
-func (c *Catalog) noteRevived(t *Table, wasDropped bool) {
-	if last := max(t.state.TableID, c.droppedIDs.last(t.state.Spec.GetName())); (wasDropped || last > t.state.TableID) && c.Level() >= wire.Level4 {
-		i, listed := c.findCopy(t.state.TableID)
+func (ts *tableSet) noteRevived(t *Table, wasDropped bool) {
+	if last := max(t.state.TableID, ts.droppedIDs.last(t.state.Spec.GetName())); (wasDropped || last > t.state.TableID) && ts.Level() >= wire.Level4 {
+		i, listed := ts.findCopy(t.state.TableID)
 		revived := t.state.AsListedCopy()
-		revived.Shown.Follows, revived.Shown.Early = uint64(last), c.lineOf(t).Early
-		c.setCopies(slices.Replace(slices.Clone(copies.get(c).GetAll()), i, i+int(table.FlagBits(listed)), revived))
+		revived.Shown.Follows, revived.Shown.Early = uint64(last), ts.lineOf(t).Early
+		ts.setCopies(slices.Replace(slices.Clone(copies.get(ts.parts).GetAll()), i, i+int(table.FlagBits(listed)), revived))
 	}
 }
 
 // lineOf returns a table's place among others, without its deletions.
-func (c *Catalog) lineOf(t *Table) *tampv1.TableCopy {
-	if i, listed := c.findCopy(t.state.TableID); listed {
-		return copies.get(c).All[i].Shown
+func (ts *tableSet) lineOf(t *Table) *tampv1.TableCopy {
+	if i, listed := ts.findCopy(t.state.TableID); listed {
+		return copies.get(ts.parts).All[i].Shown
 	}
 	return t.state.AsListedCopy().Shown
 }
@@ -63,21 +63,21 @@ func follows(table *tampv1.TableCopy, other TableID) bool {
 
 // noteEarlierCopies follows a change of the level. The list is empty until level 4, and then begins with the copies that there are,
 // and the dropped tables, which may have been some.
-func (c *Catalog) noteEarlierCopies(oldLevel uint32) {
-	if oldLevel >= wire.Level4 || c.Level() < wire.Level4 {
+func (ts *tableSet) noteEarlierCopies(oldLevel uint32) {
+	if oldLevel >= wire.Level4 || ts.Level() < wire.Level4 {
 		return
 	}
 	var all []*wire.Copy
-	for id := range idsAfter(0, &c.tablesInOrder, &c.shelves, (*shelf).all) {
+	for id := range idsAfter(0, &ts.awakeInOrder, &ts.shelves, (*shelf).all) {
 		// Unpacking every sleeper would hold up the loop.
-		if c.tables.Get(id) == nil && !strings.Contains(c.shelves.header(id), rules.RestorerPrefix) {
+		if ts.awake.Get(id) == nil && !strings.Contains(ts.shelves.header(id), rules.RestorerPrefix) {
 			continue
 		}
-		if t := c.peek(id); t.state.SourceTable() != 0 {
+		if t := ts.peek(id); t.state.SourceTable() != 0 {
 			all = append(all, t.state.AsListedCopy())
 		}
 	}
-	for name, ids := range c.droppedIDs {
+	for name, ids := range ts.droppedIDs {
 		for _, id := range ids {
 			all = append(all, &wire.Copy{Shown: &tampv1.TableCopy{Id: uint64(id), Table: name}})
 		}
@@ -86,46 +86,46 @@ func (c *Catalog) noteEarlierCopies(oldLevel uint32) {
 		listed.Shown.Early = true
 	}
 	if slices.SortStableFunc(all, func(a, b *wire.Copy) int { return cmp.Compare(a.Shown.Id, b.Shown.Id) }); len(all) > 0 {
-		c.setCopies(slices.CompactFunc(all, func(a, b *wire.Copy) bool { return a.Shown.Id == b.Shown.Id }))
+		ts.setCopies(slices.CompactFunc(all, func(a, b *wire.Copy) bool { return a.Shown.Id == b.Shown.Id }))
 	}
 }
 
 // noteForgottenCopy precedes the forgetting of any table. One that followed another of its name may be a copy too.
-func (c *Catalog) noteForgottenCopy(t *Table) {
-	i, listed := c.findCopy(t.state.TableID)
-	namesakes := c.droppedIDs[t.state.Spec.GetName()]
-	if c.Level() < wire.Level4 || !listed && (t.state.Deletions.GetLast() == 0 || len(namesakes) == 0 || namesakes[0] == t.state.TableID) {
+func (ap *applier) noteForgottenCopy(t *Table) {
+	i, listed := ap.tables.findCopy(t.state.TableID)
+	namesakes := ap.tables.droppedIDs[t.state.Spec.GetName()]
+	if ap.Level() < wire.Level4 || !listed && (t.state.Deletions.GetLast() == 0 || len(namesakes) == 0 || namesakes[0] == t.state.TableID) {
 		return
 	}
-	shown := t.state.WithDeletions(c.lineOf(t))
-	all := slices.Replace(slices.Clone(copies.get(c).GetAll()), i, i+int(table.FlagBits(listed)), &wire.Copy{Shown: shown, LastHold: c.backups.GetLast()})
-	c.setCopies(slices.DeleteFunc(all, c.isPastCopy))
+	shown := t.state.WithDeletions(ap.tables.lineOf(t))
+	all := slices.Replace(slices.Clone(copies.get(ap.parts).GetAll()), i, i+int(table.FlagBits(listed)), &wire.Copy{Shown: shown, LastHold: ap.holds.backups.GetLast()})
+	ap.tables.setCopies(slices.DeleteFunc(all, ap.isPastCopy))
 }
 
 // isPastCopy reports whether a table is forgotten, and so is every backup from before that.
-func (c *Catalog) isPastCopy(listed *wire.Copy) bool {
-	older, _ := table.FindHold(c.backups.Holds, listed.LastHold+1)
-	return older == 0 && !c.hasTable(TableID(listed.Shown.Id))
+func (ss *shardState) isPastCopy(listed *wire.Copy) bool {
+	older, _ := table.FindHold(ss.holds.backups.Holds, listed.LastHold+1)
+	return older == 0 && !ss.tables.hasTable(TableID(listed.Shown.Id))
 }
 
-func (c *Catalog) sourceOf(id TableID) TableID {
-	if i, listed := c.findCopy(id); listed {
-		return TableID(copies.get(c).All[i].Shown.Source)
+func (ts *tableSet) sourceOf(id TableID) TableID {
+	if i, listed := ts.findCopy(id); listed {
+		return TableID(copies.get(ts.parts).All[i].Shown.Source)
 	}
-	if t := c.peek(id); t != nil {
+	if t := ts.peek(id); t != nil {
 		return t.state.SourceTable()
 	}
 	return 0
 }
 
 // Copies returns the shard's tables that were restored from others, with their deletions.
-func (c *Catalog) Copies() (all []*tampv1.TableCopy) {
-	for _, listed := range copies.get(c).GetAll() {
+func (rd *Reader) Copies() (all []*tampv1.TableCopy) {
+	for _, listed := range copies.get(rd.parts).GetAll() {
 		shown := listed.Shown
-		if t := c.peek(TableID(shown.Id)); t != nil {
+		if t := rd.tables.peek(TableID(shown.Id)); t != nil {
 			shown = t.state.WithDeletions(shown)
 		}
-		if !c.isPastCopy(listed) {
+		if !rd.isPastCopy(listed) {
 			all = append(all, shown)
 		}
 	}
@@ -172,20 +172,20 @@ func sourcesOf(id uint64, copies []*tampv1.TableCopy) map[uint64]bool {
 }
 
 // Remains says where a table came from, and if it was dropped, what keeps its files in the store.
-func (c *Catalog) Remains(id TableID, nowMs int64) *tampv1.TableCopy {
-	remains := &tampv1.TableCopy{Id: uint64(id), Source: uint64(c.sourceOf(id)), Dropped: c.peek(id) == nil || c.peek(id).state.Dropped}
-	if i, listed := c.findCopy(id); listed {
-		remains.Early = copies.get(c).All[i].Shown.Early
+func (ss *shardState) Remains(id TableID, nowMs int64) *tampv1.TableCopy {
+	remains := &tampv1.TableCopy{Id: uint64(id), Source: uint64(ss.tables.sourceOf(id)), Dropped: ss.tables.peek(id) == nil || ss.tables.peek(id).state.Dropped}
+	if i, listed := ss.tables.findCopy(id); listed {
+		remains.Early = copies.get(ss.parts).All[i].Shown.Early
 	}
-	if t := c.peek(id); t != nil && t.state.Dropped && t.state.ForgetMs == 0 {
+	if t := ss.tables.peek(id); t != nil && t.state.Dropped && t.state.ForgetMs == 0 {
 		drop := &wire.SavedDeletion{Shown: &tampv1.Deletion{}}
-		if c.noteKeepers(t, drop); !t.Tidying() {
+		if ss.holds.noteKeepers(t, drop); !t.Tidying() {
 			drop.LastHold = t.state.NewestKeepingBackup()
 		}
-		remains.KeptBy, remains.ErasedUnixMs = c.keeperUntil(t, drop, nowMs)
+		remains.KeptBy, remains.ErasedUnixMs = ss.keeperUntil(t, drop, nowMs)
 	}
-	if t := c.peek(id); t != nil && t.state.Dropped && remains.KeptBy == "" {
-		remains.KeptBy = c.holderAmongPacks(t.state.PacksThrough()).what
+	if t := ss.tables.peek(id); t != nil && t.state.Dropped && remains.KeptBy == "" {
+		remains.KeptBy = ss.holderAmongPacks(t.state.PacksThrough()).what
 	}
 	if remains.KeptBy != "" {
 		remains.KeptBy += ", for a dropped table that had these rows"

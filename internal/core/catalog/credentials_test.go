@@ -23,7 +23,7 @@ func TestCopiesOfACredentialEndRevokedInAnyOrder(t *testing.T) {
 	} {
 		c := catalog.New(1, 1, nil)
 		c.Apply(&wire.Entry{Commands: commands})
-		if list := c.Credentials().GetCredentials(); len(list) != 1 || !list[0].Revoked {
+		if list := c.Reader().Credentials().GetCredentials(); len(list) != 1 || !list[0].Revoked {
 			t.Errorf("order %d left %v", i, list)
 		}
 	}
@@ -35,17 +35,17 @@ func TestARevocationOutlastsASnapshotAndALateRetry(t *testing.T) {
 	revoke := &wire.Command{Op: &wire.Command_RevokeCredential{RevokeCredential: &tampv1.RevokeCredentialRequest{Name: "a"}}}
 	c := catalog.New(0, 1, nil)
 	outcomes := c.Apply(&wire.Entry{Commands: []*wire.Command{create, create}})
-	before := c.Credentials()
+	before := c.Reader().Credentials()
 	for _, outcome := range append(outcomes, c.Apply(&wire.Entry{Commands: []*wire.Command{revoke, revoke}})...) {
 		if outcome.Refusal != nil {
 			t.Fatal(outcome.Refusal)
 		}
 	}
-	if before.Credentials[0].Revoked || before.Stamp == c.Credentials().Stamp {
+	if before.Credentials[0].Revoked || before.Stamp == c.Reader().Credentials().Stamp {
 		t.Errorf("the list was changed in place, or kept its stamp: %v", before)
 	}
 	var snapshot bytes.Buffer
-	if _, err := c.Freeze().WriteTo(&snapshot); err != nil {
+	if _, err := c.Storage().Freeze().WriteTo(&snapshot); err != nil {
 		t.Fatal(err)
 	}
 	loaded, err := catalog.Load(&snapshot)
@@ -53,8 +53,8 @@ func TestARevocationOutlastsASnapshotAndALateRetry(t *testing.T) {
 		t.Fatal(err)
 	}
 	late := loaded.Apply(&wire.Entry{Commands: []*wire.Command{create}})[0]
-	if late.Refusal == nil || !proto.Equal(loaded.Credentials(), c.Credentials()) || !loaded.Credentials().Credentials[0].Revoked {
-		t.Errorf("got %v and %v", late, loaded.Credentials())
+	if late.Refusal == nil || !proto.Equal(loaded.Reader().Credentials(), c.Reader().Credentials()) || !loaded.Reader().Credentials().Credentials[0].Revoked {
+		t.Errorf("got %v and %v", late, loaded.Reader().Credentials())
 	}
 }
 
@@ -66,7 +66,7 @@ func TestACredentialIsCopiedWithAnIncarnationThatHasNotEnded(t *testing.T) {
 	}}
 	c := catalog.New(0, 7, nil)
 	copied := c.Apply(entry)[1].Credential
-	if copied.Incarnation != 8 || !slices.Equal(c.EndedIncarnations(), []uint32{7, 0}) || c.Credentials().Credentials[0].Incarnation != 0 {
-		t.Errorf("it copies %v, keeps %v and has ended %v", copied, c.Credentials(), c.EndedIncarnations())
+	if copied.Incarnation != 8 || !slices.Equal(c.Reader().EndedIncarnations(), []uint32{7, 0}) || c.Reader().Credentials().Credentials[0].Incarnation != 0 {
+		t.Errorf("it copies %v, keeps %v and has ended %v", copied, c.Reader().Credentials(), c.Reader().EndedIncarnations())
 	}
 }

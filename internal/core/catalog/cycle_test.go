@@ -35,7 +35,7 @@ type cycleCell struct {
 }
 
 func (c *cycle) apply(commands ...*wire.Command) []*wire.Outcome {
-	entry := &wire.Entry{TimeMs: c.timeMs + 1, Commands: commands}
+	entry := &wire.Entry{TimeMs: c.state.timeMs + 1, Commands: commands}
 	c.log = append(c.log, wire.EncodeEntry(entry))
 	return c.Apply(entry)
 }
@@ -64,7 +64,7 @@ func (c *cycle) step(ingests int) {
 		i := c.random.IntN(len(c.cells))
 		if c.cells[i] == nil {
 			c.windows++
-			c.cells[i] = &cycleCell{table: c.table(c.tableID(1 + c.zipf.Uint64())), window: 1_800_000_000 + c.windows}
+			c.cells[i] = &cycleCell{table: c.state.tables.table(c.state.tableID(1 + c.zipf.Uint64())), window: 1_800_000_000 + c.windows}
 		}
 		cell := c.cells[i]
 		t := cell.table
@@ -77,8 +77,8 @@ func (c *cycle) step(ingests int) {
 			c.next, c.cells[i] = append(c.next, &wire.Command{Op: &wire.Command_Grant{Grant: grant}}), nil
 		}
 	}
-	if c.entries%500 == 0 {
-		for _, g := range collect.OpenGarbage(c.DueGarbage(1000)) {
+	if c.state.entries%500 == 0 {
+		for _, g := range collect.OpenGarbage(c.Reader().DueGarbage(1000)) {
 			report := &wire.Collected{Table: uint64(g.Table()), Incarnation: 1}
 			for removal := range g.Due {
 				report.Through = removal.Number
@@ -106,7 +106,7 @@ func runCycle(jobs, shards int, seed uint64) *cycle {
 	for i := range tables {
 		c.apply(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: fmt.Sprint(i), Format: "f"}}}})
 	}
-	for c.totals.GetCommittedJobs() < uint64(jobs) {
+	for c.state.totals.GetCommittedJobs() < uint64(jobs) {
 		c.step(perEntry)
 	}
 	return c
@@ -133,7 +133,7 @@ func TestReplicasAgreeWhateverTheyAreAsked(t *testing.T) {
 		entry := slices.Clone(leader.log[i])
 		replay(t, busy, [][]byte{entry})
 		clear(entry) // The catalog must keep no part of it.
-		if table := busy.tables.Get(busy.tableID(1 + random.Uint64N(3))); table != nil {
+		if table := busy.state.tables.awake.Get(busy.state.tableID(1 + random.Uint64N(3))); table != nil {
 			table.state.RunList.FlushAll()
 		}
 		if i%400 == 399 {
@@ -141,7 +141,7 @@ func TestReplicasAgreeWhateverTheyAreAsked(t *testing.T) {
 		}
 	}
 	for _, follower := range []*Catalog{quiet, busy} {
-		if follower.Digest() != leader.Digest() || !slices.Equal(snapshotOf(t, reloaded(t, follower)), snapshotOf(t, leader.Catalog)) {
+		if follower.Storage().Digest() != leader.Storage().Digest() || !slices.Equal(snapshotOf(t, reloaded(t, follower)), snapshotOf(t, leader.Catalog)) {
 			t.Error("a follower's state is not the leader's")
 		}
 	}
@@ -159,7 +159,7 @@ func BenchmarkReplay(b *testing.B) {
 			r.store.SegmentBytes = segment.DefaultBytes
 			return func(entry []byte) {
 				r.replay(entry)
-				r.ShedAtOnce(1 << 20)
+				r.Storage().ShedAtOnce(1 << 20)
 			}
 		})
 	})

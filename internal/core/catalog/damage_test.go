@@ -19,7 +19,7 @@ import (
 func withOneTable() (*Catalog, *Table) {
 	c := New(0, 1, nil)
 	applyOne(c, &wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: "t", Format: "f"}}}})
-	return c, c.Table("t")
+	return c, c.Reader().Table("t")
 }
 
 func panicOf(f func()) (cause any) {
@@ -34,14 +34,14 @@ func TestAKeptRunWithAFlippedBitIsNeverReleasedSweptOrSaved(t *testing.T) {
 		"its backup": func(string) int { return 1 },
 	}
 	uses := map[string]func(*Catalog, *Table){
-		"released": func(c *Catalog, t *Table) { c.releaseFront(t, &t.state.Kept.Recent, 1) },
+		"released": func(c *Catalog, t *Table) { c.applier.releaseFront(t, &t.state.Kept.Recent, 1) },
 		"swept":    func(_ *Catalog, t *Table) { _ = slices.Collect(t.Known) },
-		"saved":    func(c *Catalog, _ *Table) { _, _ = c.Freeze().WriteTo(io.Discard) },
+		"saved":    func(c *Catalog, _ *Table) { _, _ = c.Storage().Freeze().WriteTo(io.Discard) },
 	}
 	for where, damage := range damages {
 		for how, use := range uses {
 			c, tbl := withOneTable()
-			c.keep(tbl, table.KeptRuns{First: 1, Last: 1}, runstore.AppendPartial(runstore.AppendSuccessor(nil, Successor{}), Place{}, []File{{Name: "file-1"}}))
+			c.applier.keep(tbl, table.KeptRuns{First: 1, Last: 1}, runstore.AppendPartial(runstore.AppendSuccessor(nil, Successor{}), Place{}, []File{{Name: "file-1"}}))
 			for _, packed := range tbl.state.Kept.Recent.All {
 				unsafe.Slice(unsafe.StringData(packed), len(packed))[damage(packed)] ^= 1
 			}
@@ -54,8 +54,10 @@ func TestAKeptRunWithAFlippedBitIsNeverReleasedSweptOrSaved(t *testing.T) {
 
 func TestNoJobIsMadeOfARunWithAFlippedBit(t *testing.T) {
 	for kind, makeJob := range map[string]func(*Catalog, *Table, Run){
-		"a job":   func(c *Catalog, t *Table, run Run) { c.reserve(t, 1, run.Cell, []Position{run.Position}) },
-		"a merge": func(c *Catalog, t *Table, run Run) { c.startMerge(t, run.Cell, []Position{run.Position}, nil) },
+		"a job": func(c *Catalog, t *Table, run Run) { c.applier.reserve(t, 1, run.Cell, []Position{run.Position}) },
+		"a merge": func(c *Catalog, t *Table, run Run) {
+			c.state.jobs.startMerge(t, run.Cell, []Position{run.Position}, nil)
+		},
 	} {
 		c, table := withOneTable()
 		at := Place{Position: 1}
@@ -72,9 +74,9 @@ func TestAJobThatWaitsIsNotGrantedAgainWithAFlippedBit(t *testing.T) {
 	c, table := withOneTable()
 	at := Place{Position: 1}
 	table.state.RunList.Splice(at, at, string(runstore.AppendRun(nil, at, Origin{}, []*tampv1.File{{Path: "file-1"}}, 0)))
-	j := c.reserve(table, 1, at.Cell, []Position{1})
-	c.waiting[j.ID], j.inputs = j, strings.Replace(j.inputs, "file-1", "file-3", 1)
-	if got := panicOf(func() { c.grant(1, &wire.Grant{Table: uint64(table.state.TableID), Job: 1}) }); got != intact.Complaint("a job's inputs") {
+	j := c.applier.reserve(table, 1, at.Cell, []Position{1})
+	c.state.jobs.waiting[j.ID], j.inputs = j, strings.Replace(j.inputs, "file-1", "file-3", 1)
+	if got := panicOf(func() { c.applier.grant(1, &wire.Grant{Table: uint64(table.state.TableID), Job: 1}) }); got != intact.Complaint("a job's inputs") {
 		t.Errorf("the grant ended with %v", got)
 	}
 }
@@ -108,7 +110,7 @@ func TestAProducerWithAFlippedBitIsNeverAnsweredFromOrSaved(t *testing.T) {
 			for how, use := range map[string]func(){
 				"listed":   func() { _ = slices.Collect(tbl.Image().Sequences) },
 				"restored": func() { _ = slices.Collect(tbl.Image().Producers) },
-				"saved":    func() { _, _ = c.Freeze().WriteTo(io.Discard) },
+				"saved":    func() { _, _ = c.Storage().Freeze().WriteTo(io.Discard) },
 			} {
 				if cause := panicOf(use); cause != complaint {
 					t.Fatalf("with bit %d of %s flipped, being %s ended with %v", bit, name(victim), how, cause)
@@ -128,7 +130,7 @@ func grantWithAChangedPath(safeDefaults bool) (sound, changed uint64, commits fu
 		result := rules.ResultOf(&tampv1.CommitRequest{Token: o.Lease.Token, Runs: []*tampv1.Run{{Files: []*tampv1.File{f}}}})
 		c.Apply(&wire.Entry{Commands: []*wire.Command{{Op: &wire.Command_Result{Result: result}}}})
 	}
-	grant := &wire.Grant{Table: uint64(c.Table("t").state.TableID), Positions: []uint64{1, 2}}
+	grant := &wire.Grant{Table: uint64(c.Reader().Table("t").state.TableID), Positions: []uint64{1, 2}}
 	o := c.Apply(&wire.Entry{Commands: []*wire.Command{{Op: &wire.Command_Grant{Grant: grant}}}})[0]
 	job := &tampv1.Job{Inputs: Unpack(o.PackedInputs, o.Root, TableID(o.TableId))}
 	output := &tampv1.File{Path: rules.Prefix(o.Root, TableID(o.TableId), o.Lease.Token) + "out", Bytes: 1, Rows: 2}

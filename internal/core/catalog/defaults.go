@@ -11,7 +11,7 @@ import (
 // "tamp upgrade defaults" marks the others. See journal/safe-defaults.md.
 
 // HasSafeDefaults reports whether the cluster is marked.
-func (c *Catalog) HasSafeDefaults() bool { return c.Settings().GetSafeDefaults() }
+func (ap *applier) HasSafeDefaults() bool { return ap.Settings().GetSafeDefaults() }
 
 // FirstSettings returns the settings with which a cluster's shards start. A new cluster has the safe defaults.
 // A restore and a clone stand in for an earlier cluster, and serve its workers, so they keep what that cluster had.
@@ -24,10 +24,10 @@ func FirstSettings(genesis *tampv1.Genesis) *tampv1.Settings {
 
 // startsSafe reports whether a table that is being created is marked. One that is restored or imported has readers already,
 // so it stays as it was until the cluster changes over. After that, every table is marked, and none can be overlooked.
-func (c *Catalog) startsSafe(spec *tampv1.TableSpec, importName string) bool {
-	if c.Level() < wire.Level5 {
+func (ap *applier) startsSafe(spec *tampv1.TableSpec, importName string) bool {
+	if ap.Level() < wire.Level5 {
 		return false
 	}
 	isCopy := spec.GetRestoring() != "" || importName != ""
-	return !isCopy || spec.GetSafeDefaults() || c.HasSafeDefaults() || table.IsUnsorted(spec)
+	return !isCopy || spec.GetSafeDefaults() || ap.HasSafeDefaults() || table.IsUnsorted(spec)
 }

@@ -21,15 +21,15 @@ const maxEndedDeletions = 256
 
 func init() {
 	register[*wire.Command_DeleteRows]((*wire.Command).GetDeleteRows, command[*wire.DeleteRows]{
-		gate: (*Catalog).RefuseWrite, check: rules.CheckDeletion, tableID: (*wire.DeleteRows).GetTable, apply: (*Catalog).deleteRows,
+		gate: (*shardState).RefuseWrite, check: rules.CheckDeletion, tableID: (*wire.DeleteRows).GetTable, apply: (*applier).deleteRows,
 	})
 	register[*wire.Command_DeletionProgress]((*wire.Command).GetDeletionProgress, command[*wire.DeletionProgress]{
-		gate: (*Catalog).RefuseWrite, check: unchecked[*wire.DeletionProgress], tableID: (*wire.DeletionProgress).GetTable, apply: (*Catalog).noteProgress,
+		gate: (*shardState).RefuseWrite, check: unchecked[*wire.DeletionProgress], tableID: (*wire.DeletionProgress).GetTable, apply: (*applier).noteProgress,
 	})
 	register[*wire.Command_CancelDeletion]((*wire.Command).GetCancelDeletion, command[*tampv1.CancelDeletionRequest]{
-		gate:  (*Catalog).RefuseWrite,
+		gate:  (*shardState).RefuseWrite,
 		check: rules.CheckNamed[*tampv1.CancelDeletionRequest], table: (*tampv1.CancelDeletionRequest).GetTable,
-		work: workOnJobs[*tampv1.CancelDeletionRequest], apply: (*Catalog).cancelDeletion,
+		work: workOnJobs[*tampv1.CancelDeletionRequest], apply: (*applier).cancelDeletion,
 	})
 }
 
@@ -39,11 +39,11 @@ func HashOfColumns(spec *tampv1.TableSpec) uint64 {
 }
 
 // DeletingTables returns the tables that have an open deletion, by rising id.
-func (c *Catalog) DeletingTables() []TableID { return c.deleting.Keys() }
+func (rd *Reader) DeletingTables() []TableID { return rd.tables.deleting.Keys() }
 
 // changeDeletions gives the table a record whose lists may be changed. Their items are shared: see copyOfDeletion.
-func (c *Catalog) changeDeletions(t *Table) *wire.Deletions {
-	c.touch(t)
+func (ap *applier) changeDeletions(t *Table) *wire.Deletions {
+	ap.touch(t)
 	had := t.state.Deletions
 	t.state.Deletions = &wire.Deletions{
 		Last: had.GetLast(), LastRequest: had.GetLastRequest(), Open: slices.Clone(had.GetOpen()), Ended: slices.Clone(had.GetEnded()),
@@ -54,9 +54,9 @@ func (c *Catalog) changeDeletions(t *Table) *wire.Deletions {
 	return t.state.Deletions
 }
 
-func (c *Catalog) pauseDeletions(t *Table, paused bool) {
+func (ap *applier) pauseDeletions(t *Table, paused bool) {
 	if len(t.state.Deletions.GetOpen()) > 0 {
-		c.changeDeletions(t).Paused = paused
+		ap.changeDeletions(t).Paused = paused
 	}
 }
 
@@ -68,27 +68,27 @@ func copyOfDeletion(d *wire.SavedDeletion) *wire.SavedDeletion {
 	}
 }
 
-func (c *Catalog) indexDeletions(t *Table) {
+func (ts *tableSet) indexDeletions(t *Table) {
 	if len(t.state.Deletions.GetOpen()) > 0 {
-		c.deleting.Insert(t.state.TableID)
+		ts.deleting.Insert(t.state.TableID)
 	} else {
-		c.deleting.Delete(t.state.TableID)
+		ts.deleting.Delete(t.state.TableID)
 	}
 	if len(t.state.Deletions.GetEnded()) > 0 {
-		c.hadDeletions.Insert(t.state.TableID)
+		ts.hadDeletions.Insert(t.state.TableID)
 	}
 }
 
-func (c *Catalog) checkDeletions(t *Table) error {
-	if open := t.state.Deletions.GetOpen(); c.deleting.Contains(t.state.TableID) != (len(open) > 0) ||
+func (ts *tableSet) checkDeletions(t *Table) error {
+	if open := t.state.Deletions.GetOpen(); ts.deleting.Contains(t.state.TableID) != (len(open) > 0) ||
 		!slices.IsSortedFunc(open, func(a, b *wire.SavedDeletion) int { return cmp.Compare(table.FenceOf(a), table.FenceOf(b)) }) {
 		return errors.New("its open deletions are not indexed, or out of order")
 	}
 	return nil
 }
 
-func (c *Catalog) deleteRows(req *wire.DeleteRows) *wire.Outcome {
-	t := c.table(TableID(req.Table))
+func (ap *applier) deleteRows(req *wire.DeleteRows) *wire.Outcome {
+	t := ap.tables.table(TableID(req.Table))
 	if t == nil || t.state.Dropped {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "the table was dropped")
 	}
@@ -106,24 +106,24 @@ func (c *Catalog) deleteRows(req *wire.DeleteRows) *wire.Outcome {
 	if refusal := t.state.RefuseDeletion(req); refusal != nil {
 		return refusal
 	}
-	c.noteCopy(t)
-	d, deletions := t.state.NewDeletion(req), c.changeDeletions(t)
-	d.LastJob = uint64(c.lastJob)
-	if c.Level() >= wire.Level4 {
+	ap.tables.noteCopy(t)
+	d, deletions := t.state.NewDeletion(req), ap.changeDeletions(t)
+	d.LastJob = uint64(ap.jobs.lastJob)
+	if ap.Level() >= wire.Level4 {
 		t.state.PlanSweep(d, deletions)
 	}
 	deletions.Last, deletions.LastRequest, deletions.Open = d.Shown.Number, d.Shown.Request, append(deletions.Open, d)
-	c.indexDeletions(t)
+	ap.tables.indexDeletions(t)
 	return &wire.Outcome{Deletion: t.state.ShowDeletion(d)}
 }
 
-func (c *Catalog) noteProgress(req *wire.DeletionProgress) *wire.Outcome {
-	t := c.table(TableID(req.Table))
+func (ap *applier) noteProgress(req *wire.DeletionProgress) *wire.Outcome {
+	t := ap.tables.table(TableID(req.Table))
 	// A join moves runs to an earlier cell, which a count that was under way may have passed.
-	if t == nil || req.Incarnation != c.Incarnation() || len(t.state.Deletions.GetOpen()) == 0 || req.Version < t.state.Deletions.JoinedVersion {
+	if t == nil || req.Incarnation != ap.Incarnation() || len(t.state.Deletions.GetOpen()) == 0 || req.Version < t.state.Deletions.JoinedVersion {
 		return &wire.Outcome{}
 	}
-	deletions := c.changeDeletions(t)
+	deletions := ap.changeDeletions(t)
 	var narrowed []*wire.SavedDeletion
 	for _, count := range req.Counts {
 		i := table.IndexOfRequest(deletions.Open, count.Request)
@@ -138,7 +138,7 @@ func (c *Catalog) noteProgress(req *wire.DeletionProgress) *wire.Outcome {
 		switch left, some := commonCells(d.Left, count.Cells); {
 		case !some:
 			d.Shown.DoneUnixMs = req.UnixMs
-			c.endDeletion(t, i, tampv1.DeletionState_DELETION_STATE_DONE)
+			ap.endDeletion(t, i, tampv1.DeletionState_DELETION_STATE_DONE)
 		case proto.Equal(left, d.Left):
 			continue
 		default:
@@ -146,15 +146,15 @@ func (c *Catalog) noteProgress(req *wire.DeletionProgress) *wire.Outcome {
 		}
 		narrowed = append(narrowed, before)
 	}
-	c.reportUnfenced(t, narrowed)
+	ap.reportUnfenced(t, narrowed)
 	return &wire.Outcome{}
 }
 
 // reportUnfenced takes deletions as they were before they ended, or had fewer cells left.
-func (c *Catalog) reportUnfenced(t *Table, deletions []*wire.SavedDeletion) {
+func (ap *applier) reportUnfenced(t *Table, deletions []*wire.SavedDeletion) {
 	if len(deletions) > 0 {
 		_, first, last := table.HullOf(deletions)
-		c.observer.Unfenced(t, first, last)
+		ap.observer.Unfenced(t, first, last)
 	}
 }
 
@@ -170,10 +170,10 @@ func commonCells(left, found *wire.CellRange) (_ *wire.CellRange, some bool) {
 }
 
 // endDeletion follows changeDeletions.
-func (c *Catalog) endDeletion(t *Table, index int, state tampv1.DeletionState) {
+func (ap *applier) endDeletion(t *Table, index int, state tampv1.DeletionState) {
 	deletions := t.state.Deletions
 	d := &wire.SavedDeletion{Shown: t.state.ShowDeletion(deletions.Open[index]), Version: uint64(t.state.Version), Ordered: deletions.Open[index].Ordered}
-	c.noteKeepers(t, d)
+	ap.holds.noteKeepers(t, d)
 	d.Shown.State, d.Shown.FilesLeft, d.Shown.RowsLeft, d.Shown.BytesLeft = state, new(uint64), 0, 0
 	deletions.Open, deletions.Ended = slices.Delete(deletions.Open, index, index+1), append(deletions.Ended, d)
 	deletions.Paused = deletions.Paused && len(deletions.Open) > 0
@@ -181,20 +181,20 @@ func (c *Catalog) endDeletion(t *Table, index int, state tampv1.DeletionState) {
 		deletions.Forgotten, deletions.ForgottenVersion = max(deletions.Forgotten, oldest.Shown.Number), oldest.Version
 		deletions.Ended = deletions.Ended[1:]
 	}
-	c.indexDeletions(t)
+	ap.tables.indexDeletions(t)
 }
 
 // endDeletionsOfDropped keeps their records, which a restore of the table needs.
-func (c *Catalog) endDeletionsOfDropped(t *Table) {
+func (ap *applier) endDeletionsOfDropped(t *Table) {
 	if len(t.state.Deletions.GetOpen()) > 0 {
-		for range c.changeDeletions(t).Open {
-			c.endDeletion(t, 0, tampv1.DeletionState_DELETION_STATE_DONE)
+		for range ap.changeDeletions(t).Open {
+			ap.endDeletion(t, 0, tampv1.DeletionState_DELETION_STATE_DONE)
 		}
 	}
 }
 
-func (c *Catalog) cancelDeletion(req *tampv1.CancelDeletionRequest) *wire.Outcome {
-	t := c.Table(req.GetTable())
+func (ap *applier) cancelDeletion(req *tampv1.CancelDeletionRequest) *wire.Outcome {
+	t := ap.tables.Table(req.GetTable())
 	if t == nil {
 		return noTable(req.GetTable())
 	}
@@ -202,12 +202,12 @@ func (c *Catalog) cancelDeletion(req *tampv1.CancelDeletionRequest) *wire.Outcom
 		// Their leases carry it. The other deletions' rewrites start again.
 		for _, m := range slices.Clone(t.merges) {
 			if m.saved.GetRewrite() == wire.RewriteKind_REWRITE_KIND_DELETE {
-				c.giveUp(m)
+				ap.giveUp(m)
 			}
 		}
-		before := c.changeDeletions(t).Open[i]
-		c.endDeletion(t, i, tampv1.DeletionState_DELETION_STATE_CANCELLED)
-		c.reportUnfenced(t, []*wire.SavedDeletion{before})
+		before := ap.changeDeletions(t).Open[i]
+		ap.endDeletion(t, i, tampv1.DeletionState_DELETION_STATE_CANCELLED)
+		ap.reportUnfenced(t, []*wire.SavedDeletion{before})
 	}
 	if i := table.IndexOfRequest(t.state.Deletions.GetEnded(), req.GetRequest()); i >= 0 {
 		return &wire.Outcome{Deletion: t.state.ShowDeletion(t.state.Deletions.Ended[i])}

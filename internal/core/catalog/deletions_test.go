@@ -25,7 +25,7 @@ func writeWindows(c *Catalog, first, last int64) {
 }
 
 func deleteKey(c *Catalog, request uint64, key string) *wire.Command {
-	seen := c.Table("t").Info()
+	seen := c.Reader().Table("t").Info()
 	return &wire.Command{Op: &wire.Command_DeleteRows{DeleteRows: &wire.DeleteRows{
 		Table: seen.Id, LastDeletion: seen.LastDeletion, Deletion: &tampv1.Deletion{Request: request},
 		Filter: &tampv1.RowFilter{Keys: []*tampv1.KeyRange{{MinKey: []byte(key), MaxKey: []byte(key)}}},
@@ -35,7 +35,7 @@ func deleteKey(c *Catalog, request uint64, key string) *wire.Command {
 func surveyOf(c *Catalog) *wire.DeletionProgress {
 	var s rewrite.Survey
 	for more := true; more; {
-		_, more = s.Step(c.Table("t").Image(), 1<<15)
+		_, more = s.Step(c.Reader().Table("t").Image(), 1<<15)
 	}
 	return s.Counted
 }
@@ -48,10 +48,10 @@ func TestASalvageNamesTheDeletionsThatCameAfterItsRows(t *testing.T) {
 	head := loser.fork(t)
 	writeWindows(loser.Catalog, 0, 0)
 	head.do(head.coldStart(2))
-	head.inheritLost(loser.Catalog)
+	head.applier.inheritLost(loser.Catalog)
 	forecast := func(undo bool) *tampv1.TableSalvage {
-		list := salvage.get(head.Catalog).Lists[0]
-		step := &wire.SalvageStep{Kind: wire.SalvageStep_KIND_FORECAST, List: list.Number, Terms: head.termsOf(list), UndoDeletions: undo}
+		list := salvage.get(head.state.parts).Lists[0]
+		step := &wire.SalvageStep{Kind: wire.SalvageStep_KIND_FORECAST, List: list.Number, Terms: head.applier.termsOf(list), UndoDeletions: undo}
 		return head.do(&wire.Command{Op: &wire.Command_Salvage{Salvage: step}}).GetSalvage().GetDid()
 	}
 	if did := forecast(false); did.GetCommitted() != 1 {
@@ -70,22 +70,22 @@ func TestARewindNamesLaterDeletionsAndKeepsOpenOnes(t *testing.T) {
 	head.do(deleteKey(head.Catalog, 11, "k"))
 	past := head.fork(t)
 	head.do(deleteKey(head.Catalog, 12, "k"))
-	if undone := past.UndoneByGoingBack(head.AllDeletions()); len(undone) != 1 || len(undone[0].Deletions) != 1 || undone[0].Deletions[0].Number != 2 || undone[0].Unlisted != 0 {
+	if undone := past.Reader().UndoneByGoingBack(head.Reader().AllDeletions()); len(undone) != 1 || len(undone[0].Deletions) != 1 || undone[0].Deletions[0].Number != 2 || undone[0].Unlisted != 0 {
 		t.Errorf("it names %v", undone)
 	}
-	if undone := past.Table("t").Image().UndoneByCopy(head.ListDeletions(head.Table("t"), 0)); len(undone.Deletions) != 2 {
+	if undone := past.Reader().Table("t").Image().UndoneByCopy(head.Reader().ListDeletions(head.Reader().Table("t"), 0)); len(undone.Deletions) != 2 {
 		t.Errorf("a copy names %v", undone)
 	}
-	if err := head.Rewind(past.Catalog); err != nil {
+	if err := head.Offline().Rewind(past.Catalog); err != nil {
 		t.Fatal(err)
 	}
 	var saved bytes.Buffer
-	_, err := head.Freeze().WriteTo(&saved)
+	_, err := head.Storage().Freeze().WriteTo(&saved)
 	c, loadErr := Load(&saved)
 	if err != nil || loadErr != nil {
 		t.Fatal(err, loadErr)
 	}
-	if len(c.DeletingTables()) != 1 || surveyOf(c).Counts[0].Files != 1 {
+	if len(c.Reader().DeletingTables()) != 1 || surveyOf(c).Counts[0].Files != 1 {
 		t.Errorf("the open deletion finds %v", surveyOf(c))
 	}
 }
@@ -96,7 +96,7 @@ func TestAClonesOpenDeletionCoversTheSameRuns(t *testing.T) {
 	writeWindows(parent.Catalog, 9, 9)
 	parent.do(deleteKey(parent.Catalog, 11, "k"))
 	writeWindows(parent.Catalog, 1, 9)
-	cloned, err := parent.Clone(&tampv1.Genesis{Incarnation: 7, Shards: 1, Settings: &tampv1.Settings{Root: "clone"}, ClonedFrom: &tampv1.Parent{Root: "tamp"}})
+	cloned, err := parent.Offline().Clone(&tampv1.Genesis{Incarnation: 7, Shards: 1, Settings: &tampv1.Settings{Root: "clone"}, ClonedFrom: &tampv1.Parent{Root: "tamp"}})
 	if err != nil {
 		t.Fatal(err)
 	}

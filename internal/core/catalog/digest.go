@@ -25,13 +25,13 @@ const revisitedTables = 256
 
 type digests struct {
 	// The sum over the tables, each as of the last digest. Those in changed have moved on since.
-	tables    uint64
-	changed   []*Table
-	revisited TableID  // The last. Replicas differ in this, since a sound table's hash stays the same.
-	unsealed  []*Table // Those that the entry in progress has changed.
-	inEntry   bool
-	leases    uint64
-	buf       []byte
+	tables        uint64
+	changed       []*Table
+	revisited     TableID  // The last. Replicas differ in this, since a sound table's hash stays the same.
+	openChecksums []*Table // Those that the entry in progress has changed.
+	inEntry       bool
+	leases        uint64
+	buf           []byte
 }
 
 type savedMessage interface {
@@ -42,7 +42,7 @@ type savedMessage interface {
 
 func init() {
 	register[*wire.Command_Divergence]((*wire.Command).GetDivergence, command[*wire.Divergence]{
-		apply: (*Catalog).noteDivergence,
+		apply: (*applier).noteDivergence,
 	})
 }
 
@@ -53,30 +53,30 @@ func (d *digests) hash(m savedMessage) uint64 {
 	return xxhash.Sum64(d.buf)
 }
 
-func (c *Catalog) digestOf(t *Table) uint64 {
+func (ts *tableSet) digestOf(t *Table) uint64 {
 	header := t.state.Header()
 	header.Emptied = nil
-	return table.Mix(t.state.Digest(), c.digests.hash(header), t.state.SummarySum, t.state.Emptied.Sum, t.state.Kept.Lingering.Digest(), t.state.Kept.Recent.Digest(), t.state.UnneededLog.Digest())
+	return table.Mix(t.state.Digest(), ts.digests.hash(header), t.state.SummarySum, t.state.Emptied.Sum, t.state.Kept.Lingering.Digest(), t.state.Kept.Recent.Digest(), t.state.UnneededLog.Digest())
 }
 
 // digestOfRest covers all but the tables.
-func (c *Catalog) digestOfRest() uint64 {
-	d := &c.digests
+func (st *Storage) digestOfRest() uint64 {
+	d := &st.digests
 	var leases, jobs, pages uint64
 	saved := &wire.SavedLease{}
-	for l := range c.leases.all {
+	for l := range st.leases.open.all {
 		leases += d.hash(l.save(saved))
 		if l.job != nil {
 			jobs += d.hash(l.job.save())
 		}
 	}
-	for _, j := range c.waiting {
+	for _, j := range st.jobs.waiting {
 		jobs += d.hash(j.save())
 	}
-	for _, p := range c.verdicts.pages.All {
+	for _, p := range st.leases.verdicts.pages.All {
 		pages += table.Mix(p.number, uint64(p.closedMs))
 	}
-	return table.Mix(d.hash(c.header()), leases, jobs, pages, c.ledger.sum, c.digestOfParts())
+	return table.Mix(d.hash(st.header()), leases, jobs, pages, st.tables.ledger.sum, st.digestOfParts())
 }
 
 func (l *lease) digest() uint64 {
@@ -84,32 +84,32 @@ func (l *lease) digest() uint64 {
 }
 
 // visitChanged brings the tables' digests and their ranking up to date. Doing that at each change would cost every commit.
-func (c *Catalog) visitChanged() {
-	d := &c.digests
+func (st *Storage) visitChanged() {
+	d := &st.digests
 	for _, t := range d.changed {
-		c.visit(t)
+		st.tables.visit(t)
 	}
 	d.changed = slices.Delete(d.changed, 0, len(d.changed))
 }
 
-func (c *Catalog) visit(t *Table) {
+func (ts *tableSet) visit(t *Table) {
 	if !t.undigested {
 		return
 	}
-	c.rank(t)
-	c.digests.tables -= t.digested
+	ts.rank(t)
+	ts.digests.tables -= t.digested
 	t.digested, t.undigested = 0, false
-	if !c.forgotten(t.state.TableID) {
-		t.digested = c.digestOf(t)
+	if !ts.forgotten(t.state.TableID) {
+		t.digested = ts.digestOf(t)
 	}
-	c.digests.tables += t.digested
+	ts.digests.tables += t.digested
 }
 
 // revisit follows visitChanged.
-func (c *Catalog) revisit() {
-	d, left := &c.digests, revisitedTables
-	c.tablesInOrder.Ascend(d.revisited+1, func(_ TableID, t *Table) bool {
-		digest := c.digestOf(t)
+func (ts *tableSet) revisit() {
+	d, left := &ts.digests, revisitedTables
+	ts.awakeInOrder.Ascend(d.revisited+1, func(_ TableID, t *Table) bool {
+		digest := ts.digestOf(t)
 		d.tables, t.digested, d.revisited = d.tables-t.digested+digest, digest, t.state.TableID
 		left--
 		return left > 0
@@ -120,31 +120,31 @@ func (c *Catalog) revisit() {
 }
 
 // Digest returns a digest of the replicated state. It visits the tables that changed since the last call, and every lease and job.
-func (c *Catalog) Digest() uint64 {
-	c.visitChanged()
-	d := &c.digests
-	return table.Mix(d.tables, d.leases, c.verdicts.sum, uint64(c.blocks.unspent), c.digestOfRest())
+func (st *Storage) Digest() uint64 {
+	st.visitChanged()
+	d := &st.digests
+	return table.Mix(d.tables, d.leases, st.leases.verdicts.sum, uint64(st.leases.blocks.unspent), st.digestOfRest())
 }
 
 // FreshDigest is Digest for comparing replicas. It also looks again at some tables that have not changed.
-func (c *Catalog) FreshDigest() uint64 {
-	c.visitChanged()
-	c.revisit()
-	return c.Digest()
+func (st *Storage) FreshDigest() uint64 {
+	st.visitChanged()
+	st.tables.revisit()
+	return st.Digest()
 }
 
 // Compared reports whether every replica takes a digest after the last entry. If that named a link, it gives its count.
-func (c *Catalog) Compared() (link uint64, compared bool) {
-	if c.cut != nil {
-		return c.chain.GetNamed(), true
+func (rd *Reader) Compared() (link uint64, compared bool) {
+	if rd.history.cut != nil {
+		return rd.history.chain.GetNamed(), true
 	}
-	return 0, c.compare
+	return 0, rd.history.compare
 }
 
 // Diverged returns the members whose replicas were last found to differ from the others.
-func (c *Catalog) Diverged() []uint64 { return c.divergence.GetMembers() }
+func (sh *shared) Diverged() []uint64 { return sh.divergence.GetMembers() }
 
-func (c *Catalog) noteDivergence(found *wire.Divergence) *wire.Outcome {
-	c.divergence = found
+func (ap *applier) noteDivergence(found *wire.Divergence) *wire.Outcome {
+	ap.divergence = found
 	return &wire.Outcome{}
 }

@@ -49,8 +49,8 @@ var doors = map[string]func(*Catalog){
 	},
 	"salvage": func(c *Catalog) {
 		list := &wire.LostIngests{Number: 1, Spec: &tampv1.TableSpec{Name: "t"}, Ingests: []*wire.Ingest{{Id: 1, Table: 64, Runs: []byte(rules.PackImported(hoursRun("0")))}}}
-		salvage.set(c, &wire.Salvage{Lists: []*wire.LostIngests{list}})
-		step := &wire.SalvageStep{Kind: wire.SalvageStep_KIND_BEGIN, List: 1, Id: 1, Terms: c.termsOf(list), AsNewest: true}
+		salvage.set(c.state.parts, &wire.Salvage{Lists: []*wire.LostIngests{list}})
+		step := &wire.SalvageStep{Kind: wire.SalvageStep_KIND_BEGIN, List: 1, Id: 1, Terms: c.applier.termsOf(list), AsNewest: true}
 		if lease := applyOne(c, &wire.Command{Op: &wire.Command_Salvage{Salvage: step}}).GetLease(); lease != nil {
 			step.Kind, step.Token = wire.SalvageStep_KIND_COMMIT, lease.Token
 			applyOne(c, &wire.Command{Op: &wire.Command_Salvage{Salvage: step}})
@@ -101,22 +101,22 @@ func TestEveryDoorJudgesEveryStateOfATableAndOfItsClone(t *testing.T) {
 			lines = append(lines, state.change)
 		}
 		refusal := applyLines(t, original, lines...).GetRefusal()
-		cloned, err := original.Clone(&tampv1.Genesis{Level: original.Level(), Incarnation: 7, Shards: 1, Settings: &tampv1.Settings{Root: "clone"}, ClonedFrom: &tampv1.Parent{Root: "tamp"}})
+		cloned, err := original.Offline().Clone(&tampv1.Genesis{Level: original.Reader().Level(), Incarnation: 7, Shards: 1, Settings: &tampv1.Settings{Root: "clone"}, ClonedFrom: &tampv1.Parent{Root: "tamp"}})
 		if err != nil || refusal != nil {
 			t.Fatal(name, err, refusal)
 		}
 		for door, enter := range doors {
 			for table, closed := range map[*Catalog]string{original: state.closed, cloned: state.closedInClone} {
 				c := reloaded(t, table)
-				before, entered := c.Table("t").state.LastPosition, false
+				before, entered := c.Reader().Table("t").state.LastPosition, false
 				enter(c)
-				for run := range reloaded(t, c).Table("t").RunsIn(Cell{Window: someDay + 3600 + state.home}) {
+				for run := range reloaded(t, c).Reader().Table("t").RunsIn(Cell{Window: someDay + 3600 + state.home}) {
 					entered = run.Position > before
 				}
-				if door == "offsets" && entered != (c.Table("t").Sequence("log") == 500) {
+				if door == "offsets" && entered != (c.Reader().Table("t").Sequence("log") == 500) {
 					t.Errorf("%s table (a clone: %t): the offset has moved without its run, or the run has come without it", name, table == cloned)
 				}
-				if entered == strings.Contains(closed, door) || entered != (c.Table("t").state.LastPosition > before) {
+				if entered == strings.Contains(closed, door) || entered != (c.Reader().Table("t").state.LastPosition > before) {
 					t.Errorf("%s table (a clone: %t): the run of the %s is in its cell: %t", name, table == cloned, door, entered)
 				}
 			}

@@ -10,20 +10,20 @@ import (
 
 func init() {
 	register[*wire.Command_DownsamplingStep]((*wire.Command).GetDownsamplingStep, command[*wire.DownsamplingStep]{
-		gate: (*Catalog).RefuseWrite, check: unchecked[*wire.DownsamplingStep], tableID: (*wire.DownsamplingStep).GetTable, apply: (*Catalog).downsamplingStep,
+		gate: (*shardState).RefuseWrite, check: unchecked[*wire.DownsamplingStep], tableID: (*wire.DownsamplingStep).GetTable, apply: (*applier).downsamplingStep,
 	})
 }
 
 // DownsamplingAfter yields the tables that have an age of downsampling, by rising id.
-func (c *Catalog) DownsamplingAfter(id TableID) func(yield func(*Table) bool) {
-	return c.tablesOf(&c.downsampling, id)
+func (rd *Reader) DownsamplingAfter(id TableID) func(yield func(*Table) bool) {
+	return rd.ahead.tablesOf(&rd.tables.downsampling, id)
 }
 
-func (c *Catalog) indexDownsampling(t *Table) {
+func (ts *tableSet) indexDownsampling(t *Table) {
 	if t.state.Spec.GetDownsampling().GetAgeSeconds() > 0 && !t.state.Dropped {
-		c.downsampling.Insert(t.state.TableID)
+		ts.downsampling.Insert(t.state.TableID)
 	} else {
-		c.downsampling.Delete(t.state.TableID)
+		ts.downsampling.Delete(t.state.TableID)
 		t.state.DownsamplingLeft = nil
 	}
 }
@@ -48,9 +48,9 @@ func withDownsampling(spec *tampv1.TableSpec, asked *tampv1.Downsampling) *tampv
 }
 
 // downsampledAs is withDownsampling, with a rule that reaches only as far as its own age, whatever an earlier one reached.
-func (c *Catalog) downsampledAs(t *Table, spec *tampv1.TableSpec, asked *tampv1.Downsampling) *tampv1.TableSpec {
+func (ap *applier) downsampledAs(t *Table, spec *tampv1.TableSpec, asked *tampv1.Downsampling) *tampv1.TableSpec {
 	had := spec.GetDownsampling()
-	if spec = withDownsampling(spec, asked); c.Level() < wire.Level4 || asked.GetAgeSeconds() == 0 {
+	if spec = withDownsampling(spec, asked); ap.Level() < wire.Level4 || asked.GetAgeSeconds() == 0 {
 		return spec
 	}
 	due := asked.Before
@@ -79,23 +79,23 @@ func withDownsamplingPaused(spec *tampv1.TableSpec) *tampv1.TableSpec {
 }
 
 // noteDownsampling follows a change of a table's spec. A fold goes by one rule from its start to its end.
-func (c *Catalog) noteDownsampling(t *Table, had *tampv1.Downsampling) {
-	c.indexDownsampling(t)
+func (ap *applier) noteDownsampling(t *Table, had *tampv1.Downsampling) {
+	ap.tables.indexDownsampling(t)
 	t.state.DownsamplingLeft = nil
 	goesOn := had.GetEdition() == t.state.Spec.GetDownsampling().GetEdition() && t.Downsamples()
 	for _, m := range slices.Clone(t.merges) {
-		if m.saved.GetRewrite() == wire.RewriteKind_REWRITE_KIND_FOLD && (!goesOn || c.Level() >= wire.Level4 && !t.state.IsAged(m.Span().Cell)) {
-			c.giveUp(m)
+		if m.saved.GetRewrite() == wire.RewriteKind_REWRITE_KIND_FOLD && (!goesOn || ap.Level() >= wire.Level4 && !t.state.IsAged(m.Span().Cell)) {
+			ap.giveUp(m)
 		}
 	}
 }
 
-func (c *Catalog) downsamplingStep(step *wire.DownsamplingStep) *wire.Outcome {
-	t := c.table(TableID(step.Table))
+func (ap *applier) downsamplingStep(step *wire.DownsamplingStep) *wire.Outcome {
+	t := ap.tables.table(TableID(step.Table))
 	if t == nil || !t.Downsamples() || step.AgeSeconds != t.state.Spec.Downsampling.AgeSeconds {
 		return &wire.Outcome{}
 	}
-	c.touch(t)
+	ap.touch(t)
 	if step.Before != 0 && step.Before > t.state.Spec.Downsampling.FoldsBefore() {
 		spec := table.CloneMessage(t.state.Spec)
 		setFoldsBefore(spec.Downsampling, step.Before)

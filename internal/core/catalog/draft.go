@@ -23,9 +23,9 @@ type draft struct {
 	byID map[runstore.FileID]int
 }
 
-func (c *Catalog) drafts(m *Merge) []draft {
+func (ss *shardState) drafts(m *Merge) []draft {
 	runs := m.Runs()
-	c.hiddenWork += workToUnpack(runs)
+	ss.hiddenWork += workToUnpack(runs)
 	drafts := make([]draft, len(runs))
 	for i := range runs {
 		facts := runs[i].Facts()

@@ -18,8 +18,8 @@ const forgetStepTables = 512
 
 func init() {
 	register[*wire.Command_CreateTable]((*wire.Command).GetCreateTable, command[*tampv1.CreateTableRequest]{
-		gate:  (*Catalog).RefuseWrite,
-		check: rules.CheckCreateTable, grows: true, apply: (*Catalog).createUnlessDropped,
+		gate:  (*shardState).RefuseWrite,
+		check: rules.CheckCreateTable, grows: true, apply: (*applier).createUnlessDropped,
 		table: func(req *tampv1.CreateTableRequest) string { return req.GetSpec().GetName() },
 		level: func(req *tampv1.CreateTableRequest) uint32 {
 			if published := req.GetSpec().GetIceberg(); req.GetSpec().GetSafeDefaults() || published.GetBlindAppends() || published.GetCreation() != nil || table.MayListPacked(req.GetSpec()) ||
@@ -30,9 +30,9 @@ func init() {
 		},
 	})
 	register[*wire.Command_DropTable]((*wire.Command).GetDropTable, command[*tampv1.DropTableRequest]{
-		gate:  (*Catalog).RefuseWrite,
+		gate:  (*shardState).RefuseWrite,
 		check: rules.CheckNamed[*tampv1.DropTableRequest], table: (*tampv1.DropTableRequest).GetTable,
-		needs: (*Catalog).needsOfDropTable, work: (*Catalog).workOfDrop, apply: (*Catalog).dropTable,
+		needs: (*lookahead).needsOfDropTable, work: (*lookahead).workOfDrop, apply: (*applier).dropTable,
 		level: func(req *tampv1.DropTableRequest) uint32 {
 			if req.GetIfRestoring() != "" {
 				return wire.Level4
@@ -69,26 +69,26 @@ func (d droppedIDs) forget(name string, id TableID) {
 }
 
 // DroppedID returns the id of the last dropped table of a name, or 0. Once a drop is forgotten its name is too, so it counts for every name.
-func (c *Catalog) DroppedID(name string) TableID {
-	return max(c.droppedIDs.last(name), c.forgottenTable)
+func (ts *tableSet) DroppedID(name string) TableID {
+	return max(ts.droppedIDs.last(name), ts.forgottenTable)
 }
 
 // createUnlessDropped keeps a request that was made before a drop from taking effect after it.
-func (c *Catalog) createUnlessDropped(req *tampv1.CreateTableRequest) *wire.Outcome {
+func (ap *applier) createUnlessDropped(req *tampv1.CreateTableRequest) *wire.Outcome {
 	name := req.GetSpec().GetName()
-	if id := c.DroppedID(name); req.DroppedId != nil && TableID(req.GetDroppedId()) != id && c.Table(name) == nil {
+	if id := ap.tables.DroppedID(name); req.DroppedId != nil && TableID(req.GetDroppedId()) != id && ap.tables.Table(name) == nil {
 		outcome := wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "to create table %q now, give %d as the id of the last one dropped", name, id)
 		outcome.Refusal.DroppedId = uint64(id)
-		outcome.NameDropped = c.droppedIDs.last(name) != 0
+		outcome.NameDropped = ap.tables.droppedIDs.last(name) != 0
 		return outcome
 	}
-	return c.createTable(req.GetSpec(), req.GetImportName())
+	return ap.createTable(req)
 }
 
 // dropTable leaves a record, so that the table's garbage and orphans are still collected.
 // Pins stay open.
-func (c *Catalog) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
-	t := c.table(TableID(req.GetId()))
+func (ap *applier) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
+	t := ap.tables.table(TableID(req.GetId()))
 	if t == nil || t.state.Spec.GetName() != req.GetTable() {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table %q with id %d", req.GetTable(), req.GetId())
 	}
@@ -109,91 +109,91 @@ func (c *Catalog) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "deleting is paused in table %q, and a drop would delete its files. "+
 			`If nothing else needs them, such as a cluster that imported them, first run "tamp resume --deleting" on it`, req.GetTable())
 	}
-	c.noteCopy(t)
-	c.noteDropOfTable(t)
-	c.cancelIn(t, func(Span) bool { return true })
-	c.closeIngests(t)
-	c.dropCells(t, &tampv1.Cells{})
-	c.raiseVersion(t)
+	ap.tables.noteCopy(t)
+	ap.history.noteDropOfTable(t)
+	ap.cancelIn(t, func(Span) bool { return true })
+	ap.closeIngests(t)
+	ap.dropCells(t, &tampv1.Cells{})
+	ap.raiseVersion(t)
 	t.history.wake()
 	packsThrough := t.state.PacksThrough()
 	t.state.Dropped = true
-	c.notePacks(t, packsThrough)
-	c.endDeletionsOfDropped(t)
-	c.epoch++
+	ap.notePacks(t, packsThrough)
+	ap.endDeletionsOfDropped(t)
+	ap.leases.cacheVersion++
 	t.state.ProducerMap, t.state.ProducerSum, t.state.SummarySum = table.NewProducers(), 0, 0
-	delete(c.byName, req.GetTable())
-	c.droppedIDs.add(req.GetTable(), t.state.TableID)
+	delete(ap.tables.byName, req.GetTable())
+	ap.tables.droppedIDs.add(req.GetTable(), t.state.TableID)
 	t.state.ForcedMerges, t.state.RecentAlters, t.state.Emptied = nil, nil, table.EmptiedCells{}
 	t.state.Spec = table.CloneMessage(t.state.Spec)
 	t.state.Spec.FormatOptions, t.state.Spec.Schema = "", ""
-	c.setRetention(t, nil)
-	c.setJoining(t, nil)
+	ap.tables.setRetention(t, nil)
+	ap.tables.setJoining(t, nil)
 	t.state.Spec.Downsampling = nil
-	c.indexDownsampling(t)
-	c.setAddColumnsBefore(t, 0)
-	c.formats[t.state.Spec.GetFormat()]--
-	if c.formats[t.state.Spec.GetFormat()] == 0 {
-		delete(c.formats, t.state.Spec.GetFormat())
+	ap.tables.indexDownsampling(t)
+	ap.tables.setAddColumnsBefore(t, 0)
+	ap.tables.formats[t.state.Spec.GetFormat()]--
+	if ap.tables.formats[t.state.Spec.GetFormat()] == 0 {
+		delete(ap.tables.formats, t.state.Spec.GetFormat())
 	}
-	c.tableChanged(t)
-	c.noteIfSpent(t)
+	ap.tableChanged(t)
+	ap.noteIfSpent(t)
 	return outcome
 }
 
 // noteIfSpent follows every change that may take the last thing from a dropped table. Nothing can give it more.
-func (c *Catalog) noteIfSpent(t *Table) {
+func (ap *applier) noteIfSpent(t *Table) {
 	left := t.state.Garbage.Totals().Files + t.state.UnneededLog.Totals().Files + t.state.Kept.Files + uint64(len(t.state.RunList.Marks)+t.pins.Len())
 	if t.state.Dropped && left == 0 && t.state.ForgetMs == 0 {
-		c.touch(t)
-		t.state.ForgetMs = c.timeMs + int64(c.Settings().GetVerdictMemoryMs())
-		c.spent.Set(table.TimedID{TimeMs: t.state.ForgetMs, ID: uint64(t.state.TableID)})
+		ap.touch(t)
+		t.state.ForgetMs = ap.timeMs + int64(ap.Settings().GetVerdictMemoryMs())
+		ap.tables.spent.Set(table.TimedID{TimeMs: t.state.ForgetMs, ID: uint64(t.state.TableID)})
 	}
 }
 
-func (c *Catalog) forgetSpentTables() {
+func (ap *applier) forgetSpentTables() {
 	for range forgetStepTables {
-		next, ok := c.spent.Min()
-		if !ok || next.TimeMs > c.timeMs {
+		next, ok := ap.tables.spent.Min()
+		if !ok || next.TimeMs > ap.timeMs {
 			return
 		}
-		c.spent.Delete(next)
-		t := c.table(TableID(next.ID))
-		if c.touch(t); c.putsOffForgetting(t) {
+		ap.tables.spent.Delete(next)
+		t := ap.tables.table(TableID(next.ID))
+		if ap.touch(t); ap.tables.putsOffForgetting(t) {
 			continue
 		}
-		c.noteForgottenCopy(t)
-		c.removeTable(t)
-		c.forgottenTable = max(c.forgottenTable, t.state.TableID)
-		c.droppedIDs.forget(t.state.Spec.GetName(), t.state.TableID)
+		ap.noteForgottenCopy(t)
+		ap.tables.removeTable(t)
+		ap.tables.forgottenTable = max(ap.tables.forgottenTable, t.state.TableID)
+		ap.tables.droppedIDs.forget(t.state.Spec.GetName(), t.state.TableID)
 	}
 }
 
-func (c *Catalog) removeTable(t *Table) {
-	c.tables.Delete(t.state.TableID)
-	c.tablesInOrder.Delete(t.state.TableID)
-	c.images.Delete(t.state.TableID)
-	c.hadDeletions.Delete(t.state.TableID)
-	c.packTables.remove(t.state.TableID)
-	c.shelves.set(t.state.TableID, "", false)
+func (ts *tableSet) removeTable(t *Table) {
+	ts.awake.Delete(t.state.TableID)
+	ts.awakeInOrder.Delete(t.state.TableID)
+	ts.images.Delete(t.state.TableID)
+	ts.hadDeletions.Delete(t.state.TableID)
+	ts.packTables.remove(t.state.TableID)
+	ts.shelves.set(t.state.TableID, "", false)
 }
 
 // forgotten reports whether an id is that of a table which this shard dropped and no longer has a record of.
-func (c *Catalog) forgotten(id TableID) bool {
-	return !c.hasTable(id) && rules.ShardOfTableID(id) == c.shard && c.tableID(1) <= id && id <= c.forgottenTable
+func (ts *tableSet) forgotten(id TableID) bool {
+	return !ts.hasTable(id) && rules.ShardOfTableID(id) == ts.shard && ts.tableID(1) <= id && id <= ts.forgottenTable
 }
 
 // imageOf returns an image of any table that the shard ever had, or nil.
-func (c *Catalog) imageOf(id TableID) *table.Image {
-	if t := c.table(id); t != nil {
+func (rd *Reader) imageOf(id TableID) *table.Image {
+	if t := rd.tables.table(id); t != nil {
 		return t.Image()
 	}
-	if c.forgotten(id) {
-		return c.emptyImage(id)
+	if rd.tables.forgotten(id) {
+		return rd.emptyImage(id)
 	}
 	return nil
 }
 
-func (c *Catalog) emptyImage(id TableID) *table.Image {
-	return table.ForgottenImage(c.Settings().GetRoot(), id)
+func (rd *Reader) emptyImage(id TableID) *table.Image {
+	return table.ForgottenImage(rd.Settings().GetRoot(), id)
 }

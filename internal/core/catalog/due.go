@@ -6,13 +6,13 @@ import (
 	"github.com/quarrystone/tamp/internal/core/table"
 )
 
-func (c *Catalog) garbageOf(t *Table) *table.GarbageFacts {
-	return &table.GarbageFacts{Image: t.state.ImageWith(t.state.RunList.FrozenOutputs()), NumberedIn: c.Incarnation(), Dueness: c.dueOf(t), Deletable: c.deletableThrough(t), Claim: c.oldClaimOn(t.state.TableID), Holds: c.backups.Holds}
+func (rd *Reader) garbageOf(t *Table) *table.GarbageFacts {
+	return &table.GarbageFacts{Image: t.state.ImageWith(t.state.RunList.FrozenOutputs()), NumberedIn: rd.Incarnation(), Dueness: rd.holds.dueOf(t), Deletable: rd.history.deletableThrough(t), Claim: rd.holds.oldClaimOn(t.state.TableID), Holds: rd.holds.backups.Holds}
 }
 
-func (c *Catalog) dueOf(t *Table) table.Dueness {
-	keptSinceMs, _ := c.editionsOf(t.state.TableID)
-	due := table.Dueness{BeforeMs: min(c.dueBeforeMs(), keptSinceMs-1), OldestPin: c.oldestReprieve(t)}
+func (hs *holdSet) dueOf(t *Table) table.Dueness {
+	keptSinceMs, _ := hs.editionsOf(t.state.TableID)
+	due := table.Dueness{BeforeMs: min(hs.dueBeforeMs(), keptSinceMs-1), OldestPin: hs.oldestReprieve(t)}
 	if pin, ok := t.pins.Min(); ok {
 		due.OldestPin = min(due.OldestPin, pin)
 	}
@@ -20,22 +20,24 @@ func (c *Catalog) dueOf(t *Table) table.Dueness {
 }
 
 // deletingStopped reports whether the shard may delete nothing, because its state is in doubt.
-func (c *Catalog) deletingStopped() bool { return !c.chain.MayDelete() || len(c.Diverged()) > 0 }
+func (hist *shardHistory) deletingStopped() bool {
+	return !hist.chain.MayDelete() || len(hist.Diverged()) > 0
+}
 
 // DeletingWaits reports whether a table's files must stay for now, even those that an earlier view called garbage.
-func (c *Catalog) DeletingWaits(id TableID) bool {
-	t := c.peek(id)
-	return c.deletingStopped() || t != nil && t.state.DeletingPaused
+func (rd *Reader) DeletingWaits(id TableID) bool {
+	t := rd.tables.peek(id)
+	return rd.history.deletingStopped() || t != nil && t.state.DeletingPaused
 }
 
 // DueGarbage returns up to limit tables that have garbage to delete, the longest due first.
-func (c *Catalog) DueGarbage(limit int) (due []*table.GarbageFacts) {
-	if c.deletingStopped() {
+func (rd *Reader) DueGarbage(limit int) (due []*table.GarbageFacts) {
+	if rd.history.deletingStopped() {
 		return nil
 	}
-	for t := range c.dueTables {
-		if c.deletableThrough(t) > t.state.Garbage.Collected() {
-			if due = append(due, c.garbageOf(t)); len(due) == limit {
+	for t := range rd.dueTables {
+		if rd.history.deletableThrough(t) > t.state.Garbage.Collected() {
+			if due = append(due, rd.garbageOf(t)); len(due) == limit {
 				break
 			}
 		}
@@ -45,16 +47,16 @@ func (c *Catalog) DueGarbage(limit int) (due []*table.GarbageFacts) {
 
 // dueTables yields the tables whose oldest garbage is due, condemned or not, the longest due first.
 // It sets aside those that a pause or a pin holds up, so that later calls need not pass them again.
-func (c *Catalog) dueTables(yield func(*Table) bool) {
+func (rd *Reader) dueTables(yield func(*Table) bool) {
 	var blocked []table.TimedID
-	c.dueGarbage.Scan(func(head table.TimedID) bool {
-		if head.TimeMs > c.dueBeforeMs() {
+	rd.tables.dueGarbage.Scan(func(head table.TimedID) bool {
+		if head.TimeMs > rd.holds.dueBeforeMs() {
 			return false
 		}
-		if c.waitingSince(head) > c.dueBeforeMs() {
+		if rd.waitingSince(head) > rd.holds.dueBeforeMs() {
 			return true
 		}
-		t := c.table(TableID(head.ID))
+		t := rd.tables.table(TableID(head.ID))
 		if t.garbageBlocked() {
 			blocked = append(blocked, head)
 			return true
@@ -62,8 +64,8 @@ func (c *Catalog) dueTables(yield func(*Table) bool) {
 		return yield(t)
 	})
 	for _, head := range blocked {
-		c.dueGarbage.Delete(head)
-		c.blockedGarbage.Set(head)
+		rd.tables.dueGarbage.Delete(head)
+		rd.tables.blockedGarbage.Set(head)
 	}
 }
 
@@ -77,20 +79,20 @@ func (t *Table) garbageBlocked() bool {
 }
 
 // unblockGarbage follows the end of a pause or a pin.
-func (c *Catalog) unblockGarbage(t *Table) {
+func (ts *tableSet) unblockGarbage(t *Table) {
 	if head, ok := t.state.GarbageHead(); ok && !t.garbageBlocked() {
-		c.blockedGarbage.Delete(head)
-		c.dueGarbage.Set(head)
+		ts.blockedGarbage.Delete(head)
+		ts.dueGarbage.Set(head)
 	}
 }
 
 // garbageOverdueMs returns how long the oldest garbage has been due, or 0 if none is.
-func (c *Catalog) garbageOverdueMs() (overdue uint64) {
-	for _, heads := range []*btree.BTreeG[table.TimedID]{c.dueGarbage, c.blockedGarbage} {
+func (rd *Reader) garbageOverdueMs() (overdue uint64) {
+	for _, heads := range []*btree.BTreeG[table.TimedID]{rd.tables.dueGarbage, rd.tables.blockedGarbage} {
 		heads.Scan(func(head table.TimedID) bool {
-			sinceMs := c.waitingSince(head)
-			if sinceMs <= c.dueBeforeMs() {
-				overdue = max(overdue, 1, uint64(c.dueBeforeMs()-sinceMs))
+			sinceMs := rd.waitingSince(head)
+			if sinceMs <= rd.holds.dueBeforeMs() {
+				overdue = max(overdue, 1, uint64(rd.holds.dueBeforeMs()-sinceMs))
 			}
 			return sinceMs != head.TimeMs
 		})
@@ -99,20 +101,20 @@ func (c *Catalog) garbageOverdueMs() (overdue uint64) {
 }
 
 // OldestDue returns when the oldest garbage that waits only for the collector was removed, and the latest such time that is due.
-func (c *Catalog) OldestDue() (removedMs, dueBeforeMs int64, found bool) {
-	for t := range c.dueTables {
+func (rd *Reader) OldestDue() (removedMs, dueBeforeMs int64, found bool) {
+	for t := range rd.dueTables {
 		head, _ := t.state.GarbageHead()
-		return c.waitingSince(head), c.dueBeforeMs(), true
+		return rd.waitingSince(head), rd.holds.dueBeforeMs(), true
 	}
-	return 0, c.dueBeforeMs(), false
+	return 0, rd.holds.dueBeforeMs(), false
 }
 
 // HeldGarbage returns the tables that have held garbage. One whose deleting is paused is among them until the causes are mended.
-func (c *Catalog) HeldGarbage() []*table.GarbageFacts {
+func (rd *Reader) HeldGarbage() []*table.GarbageFacts {
 	var held []*table.GarbageFacts
-	for t := range c.tablesOf(&c.holding, 0) {
-		if (!t.state.DeletingPaused || t.state.Garbage.Totals().HeldFiles > 0) && !c.deletingStopped() {
-			held = append(held, c.garbageOf(t))
+	for t := range rd.ahead.tablesOf(&rd.tables.holding, 0) {
+		if (!t.state.DeletingPaused || t.state.Garbage.Totals().HeldFiles > 0) && !rd.history.deletingStopped() {
+			held = append(held, rd.garbageOf(t))
 		}
 	}
 	return held

@@ -22,94 +22,94 @@ import (
 var earlier = registerRecord[wire.Earlier]("earlier", nil)
 
 func init() {
-	register[*wire.Command_Earlier]((*wire.Command).GetEarlier, command[*wire.EarlierStep]{check: unchecked[*wire.EarlierStep], apply: (*Catalog).earlierStep})
+	register[*wire.Command_Earlier]((*wire.Command).GetEarlier, command[*wire.EarlierStep]{check: unchecked[*wire.EarlierStep], apply: (*applier).earlierStep})
 }
 
-func (c *Catalog) firstCounter() uint64 { return c.chain.FirstSwept() }
+func (hist *shardHistory) firstCounter() uint64 { return hist.chain.FirstSwept() }
 
 // spareUploads follows a sign that a twin may have settled links which this shard will never see. They may have an
 // ingest under any token so far, so all those uploads now count as an earlier epoch's.
-func (c *Catalog) spareUploads() { c.chain = c.chain.Spare(c.lastCounter + 1) }
+func (hist *shardHistory) spareUploads() { hist.chain = hist.chain.Spare(hist.lastCounter + 1) }
 
 // noteIncarnations adds to those whose folders may have such uploads.
-func (c *Catalog) noteIncarnations(more ...uint32) {
-	if had := earlier.get(c).GetIncarnations(); len(without(more, had)) > 0 {
-		next := table.CloneMessage(earlier.get(c))
+func (hist *shardHistory) noteIncarnations(more ...uint32) {
+	if had := earlier.get(hist.parts).GetIncarnations(); len(without(more, had)) > 0 {
+		next := table.CloneMessage(earlier.get(hist.parts))
 		next.Incarnations = union(had, more)
-		earlier.set(c, next)
+		earlier.set(hist.parts, next)
 	}
 }
 
 // leaveIncarnation precedes the end of one. This disk may be from before the first link, and others have gone on from there.
-func (c *Catalog) leaveIncarnation() {
-	if c.HasStore() && c.Inheritance() == nil {
-		c.noteIncarnations(c.Incarnation())
+func (ap *applier) leaveIncarnation() {
+	if ap.HasStore() && ap.history.Inheritance() == nil {
+		ap.history.noteIncarnations(ap.Incarnation())
 	}
 }
 
 // countUploadsAgain follows a move. The new store may have earlier epochs' files that the old one had deleted, and no sweep takes those.
-func (c *Catalog) countUploadsAgain() {
-	if next := table.CloneMessage(earlier.get(c)); c.Level() >= wire.Level4 && len(next.Incarnations) > 0 {
+func (hist *shardHistory) countUploadsAgain() {
+	if next := table.CloneMessage(earlier.get(hist.parts)); hist.Level() >= wire.Level4 && len(next.Incarnations) > 0 {
 		next.Asked, next.Moved = next.Asked+1, true
-		earlier.set(c, next)
+		earlier.set(hist.parts, next)
 	}
 }
 
-func (c *Catalog) earlierStep(step *wire.EarlierStep) *wire.Outcome {
-	next := table.CloneMessage(earlier.get(c))
+func (ap *applier) earlierStep(step *wire.EarlierStep) *wire.Outcome {
+	next := table.CloneMessage(earlier.get(ap.parts))
 	switch {
-	case step.Kind == wire.EarlierStep_KIND_ASK || step.FirstCounter != c.firstCounter():
-	case !c.chain.MayDelete():
-		return c.refusalOfPhase()
+	case step.Kind == wire.EarlierStep_KIND_ASK || step.FirstCounter != ap.history.firstCounter():
+	case !ap.history.chain.MayDelete():
+		return ap.refusalOfPhase()
 	case step.Kind == wire.EarlierStep_KIND_COUNTED:
 		if step.Pass == next.Asked {
 			next.Ended, next.CondemnedIn, next.CountedIn, next.Uploads = step.Pass, 0, step.FirstCounter, step.Uploads
 			next.Moved = next.Moved && step.Uploads.GetObjects() > 0
-			earlier.set(c, next)
+			earlier.set(ap.parts, next)
 		}
-	case step.Kind == wire.EarlierStep_KIND_REMOVE && c.unsalvaged() > 0:
+	case step.Kind == wire.EarlierStep_KIND_REMOVE && ap.history.unsalvaged() > 0:
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, `acknowledged rows are in those uploads: first run "tamp salvage"`)
 	case step.Pass == next.Asked+1:
 		if next.Asked++; step.Kind == wire.EarlierStep_KIND_REMOVE {
 			next.CondemnedIn = step.FirstCounter
-			c.noteRemoval(next)
-			c.forgetUnlisted()
-			c.lostChanges(nil, true)
+			ap.noteRemoval(next)
+			ap.history.forgetUnlisted()
+			ap.history.lostChanges(nil, true)
 		}
-		earlier.set(c, next)
+		earlier.set(ap.parts, next)
 	}
-	return &wire.Outcome{Earlier: next, Chain: c.chain.Chain}
+	return &wire.Outcome{Earlier: next, Chain: ap.history.chain.Chain}
 }
 
 // noteRemoval lets an operator's word reach the packs that cannot go yet. One with an open token may not have been uploaded by then.
-func (c *Catalog) noteRemoval(e *wire.Earlier) {
-	if c.Level() >= wire.Level5 {
-		open := c.openTokens()
-		e.RemovedIn, e.RemovedBelow = c.firstCounter(), slices.Min(slices.Concat(open.Leases, open.Unspent, []uint64{c.lastCounter + 1}))
+func (ap *applier) noteRemoval(e *wire.Earlier) {
+	if ap.Level() >= wire.Level5 {
+		open := ap.openTokens()
+		e.RemovedIn, e.RemovedBelow = ap.history.firstCounter(), slices.Min(slices.Concat(open.Leases, open.Unspent, []uint64{ap.lastCounter + 1}))
 	}
 }
 
 // removedBelow returns the counter below which an operator has given up the uncommitted files of recorded packs, or 0.
 // A later recovery may have made any of them the last copy of other rows, so the word holds only in its own epoch.
-func (c *Catalog) removedBelow() uint64 {
-	if e := earlier.get(c); e.GetRemovedIn() == c.firstCounter() && c.unsalvaged() == 0 {
+func (hist *shardHistory) removedBelow() uint64 {
+	if e := earlier.get(hist.parts); e.GetRemovedIn() == hist.firstCounter() && hist.unsalvaged() == 0 {
 		return e.GetRemovedBelow()
 	}
 	return 0
 }
 
 // doubtAgain follows a new doubt about tokens of this epoch, of which no operator has heard.
-func (c *Catalog) doubtAgain() {
-	if c.countEarlierAgain(); earlier.get(c).GetRemovedBelow() > c.firstCounter() {
-		next := table.CloneMessage(earlier.get(c))
-		next.RemovedBelow = c.firstCounter()
-		earlier.set(c, next)
+func (hist *shardHistory) doubtAgain() {
+	if hist.countEarlierAgain(); earlier.get(hist.parts).GetRemovedBelow() > hist.firstCounter() {
+		next := table.CloneMessage(earlier.get(hist.parts))
+		next.RemovedBelow = hist.firstCounter()
+		earlier.set(hist.parts, next)
 	}
 }
 
-func (c *Catalog) forgetUnlisted() {
-	if had := salvage.get(c); had.GetUnlisted() > 0 {
-		salvage.set(c, &wire.Salvage{Lists: had.Lists, LastNumber: had.LastNumber})
+func (hist *shardHistory) forgetUnlisted() {
+	if had := salvage.get(hist.parts); had.GetUnlisted() > 0 {
+		salvage.set(hist.parts, &wire.Salvage{Lists: had.Lists, LastNumber: had.LastNumber})
 	}
 }
 
@@ -123,57 +123,57 @@ type EarlierPass struct {
 }
 
 // DueEarlierPass returns nil unless an operator has asked for one, or an epoch has begun and the last one's tokens are closed.
-func (c *Catalog) DueEarlierPass() *EarlierPass {
-	e := earlier.get(c)
+func (rd *Reader) DueEarlierPass() *EarlierPass {
+	e := earlier.get(rd.parts)
 	if e.GetAsked() == e.GetEnded() {
-		if !c.hasUncountedUploads() {
+		if !rd.history.hasUncountedUploads() {
 			return nil
 		}
-		if open := c.openTokens(); slices.ContainsFunc(slices.Concat(open.Leases, open.Unspent), func(counter uint64) bool { return counter < c.firstCounter() }) {
+		if open := rd.openTokens(); slices.ContainsFunc(slices.Concat(open.Leases, open.Unspent), func(counter uint64) bool { return counter < rd.history.firstCounter() }) {
 			return nil
 		}
 	}
-	pass := &EarlierPass{Removes: c.earlierCondemned(), Counted: &wire.EarlierStep{Kind: wire.EarlierStep_KIND_COUNTED, FirstCounter: c.firstCounter(), Pass: e.GetAsked()}}
+	pass := &EarlierPass{Removes: rd.history.earlierCondemned(), Counted: &wire.EarlierStep{Kind: wire.EarlierStep_KIND_COUNTED, FirstCounter: rd.history.firstCounter(), Pass: e.GetAsked()}}
 	for _, incarnation := range e.GetIncarnations() {
-		pass.Folders = append(pass.Folders, string(rules.AppendIncarnationFolder(nil, c.Settings().GetRoot(), incarnation)))
+		pass.Folders = append(pass.Folders, string(rules.AppendIncarnationFolder(nil, rd.Settings().GetRoot(), incarnation)))
 	}
 	return pass
 }
 
 // hasUncountedUploads reports whether the sweeps may spare uploads that no pass has counted yet.
-func (c *Catalog) hasUncountedUploads() bool {
-	e, epoch := earlier.get(c), c.chain.GetEpoch()
-	spares := epoch.GetNumber() > 0 || epoch.GetSparedBelow() > 0 || c.doubtedTokens().Any() || e.GetUploads().GetObjects() > 0
-	return spares && e.GetCountedIn() != c.firstCounter()
+func (hist *shardHistory) hasUncountedUploads() bool {
+	e, epoch := earlier.get(hist.parts), hist.chain.GetEpoch()
+	spares := epoch.GetNumber() > 0 || epoch.GetSparedBelow() > 0 || hist.doubtedTokens().Any() || e.GetUploads().GetObjects() > 0
+	return spares && e.GetCountedIn() != hist.firstCounter()
 }
 
-func (c *Catalog) earlierCondemned() bool {
-	return earlier.get(c).GetCondemnedIn() != 0 && earlier.get(c).GetCondemnedIn() == c.firstCounter()
+func (hist *shardHistory) earlierCondemned() bool {
+	return earlier.get(hist.parts).GetCondemnedIn() != 0 && earlier.get(hist.parts).GetCondemnedIn() == hist.firstCounter()
 }
 
 // SweepEarlier is Sweep for the uploads that were not made in this epoch, in tables that only another history had too.
 // One that is for deleting finds none unless they are condemned, and their tokens are known. One that is for counting takes no heed of pauses.
-func (c *Catalog) SweepEarlier(tables []TableID, deleting bool) *table.SweepFacts {
-	s := c.Sweep(nil)
+func (rd *Reader) SweepEarlier(tables []TableID, deleting bool) *table.SweepFacts {
+	s := rd.Sweep(nil)
 	if s.Earlier = true; deleting {
-		s.Only = c.KnownTokens()
+		s.Only = rd.history.KnownTokens()
 	}
 	for _, id := range tables {
-		if rules.ShardOfTableID(id) == c.shard && (!deleting || c.earlierCondemned() && !c.DeletingWaits(id)) {
-			s.Images[id], s.Claims[id] = cmp.Or(c.imageOf(id), c.emptyImage(id)), c.oldClaimOn(id)
+		if rules.ShardOfTableID(id) == rd.shard && (!deleting || rd.history.earlierCondemned() && !rd.DeletingWaits(id)) {
+			s.Images[id], s.Claims[id] = cmp.Or(rd.imageOf(id), rd.emptyImage(id)), rd.holds.oldClaimOn(id)
 		}
 	}
 	return s
 }
 
 // HasEditionFrom reports whether a table has an edition in force that began by a shard time.
-func (c *Catalog) HasEditionFrom(id TableID, timeMs int64) bool {
-	sinceMs, _ := c.editionsOf(id)
+func (rd *Reader) HasEditionFrom(id TableID, timeMs int64) bool {
+	sinceMs, _ := rd.holds.editionsOf(id)
 	return sinceMs <= timeMs
 }
 
-func (c *Catalog) describeSalvage(s *tampv1.ShardStatus) {
-	s.UnsalvagedIngests, s.UnlistedIngests = c.unsalvaged(), salvage.get(c).GetUnlisted()
-	s.LostChanges = uint64(len(changes.get(c).GetLost()))
-	s.EarlierUploads, s.EarlierUploadBytes = earlier.get(c).GetUploads().GetObjects(), earlier.get(c).GetUploads().GetBytes()
+func (hist *shardHistory) describeSalvage(s *tampv1.ShardStatus) {
+	s.UnsalvagedIngests, s.UnlistedIngests = hist.unsalvaged(), salvage.get(hist.parts).GetUnlisted()
+	s.LostChanges = uint64(len(changes.get(hist.parts).GetLost()))
+	s.EarlierUploads, s.EarlierUploadBytes = earlier.get(hist.parts).GetUploads().GetObjects(), earlier.get(hist.parts).GetUploads().GetBytes()
 }

@@ -15,9 +15,9 @@ type edit struct {
 }
 
 // editsIn returns an edit that changes nothing for each run in a span.
-func (c *Catalog) editsIn(t *Table, s Span) []edit {
+func (ap *applier) editsIn(t *Table, s Span) []edit {
 	runs := t.Around(s, 0, nil)
-	c.hiddenWork += workToEdit(runs)
+	ap.hiddenWork += workToEdit(runs)
 	edits := make([]edit, len(runs))
 	for i := range runs {
 		edits[i] = edit{Place: runs[i].Place, run: &runs[i], facts: runs[i].Facts()}
@@ -27,7 +27,7 @@ func (c *Catalog) editsIn(t *Table, s Span) []edit {
 
 // saveEdits takes an edit for each run in a span of a merge. One that has no files left gives its numbers to the
 // run before it, so that the cell goes on counting from where it was.
-func (c *Catalog) saveEdits(t *Table, s Span, edits []edit) {
+func (ap *applier) saveEdits(t *Table, s Span, edits []edit) {
 	var (
 		written Version
 		last    *edit
@@ -50,9 +50,9 @@ func (c *Catalog) saveEdits(t *Table, s Span, edits []edit) {
 			records[i] = files[i].Record(e.Place, sums[i].Bytes, &e.facts)
 		}
 	}
-	around := c.accountFor(t, s, records...)
+	around := ap.accountFor(t, s, records...)
 	for i := range edits {
 		t.state.RunList.Put(edits[i].Place, records[i])
 	}
-	c.noteIfMergedAway(t, s.Cell, written, around)
+	ap.noteIfMergedAway(t, s.Cell, written, around)
 }

@@ -27,7 +27,7 @@ const (
 	endedHoldMemoryMs = 3_600_000
 )
 
-var editions = registerRecord("editions", func(_ *Catalog, all *wire.Editions) error {
+var editions = registerRecord("editions", func(_ *shardState, all *wire.Editions) error {
 	if !slices.IsSortedFunc(all.Holds, func(a, b *wire.EditionHold) int {
 		return cmp.Or(cmp.Compare(a.Table, b.Table), min(cmp.Compare(a.SinceMs, b.SinceMs), cmp.Compare(a.UntilMs, b.UntilMs)))
 	}) {
@@ -38,27 +38,27 @@ var editions = registerRecord("editions", func(_ *Catalog, all *wire.Editions) e
 
 func init() {
 	register[*wire.Command_BeginEdition]((*wire.Command).GetBeginEdition, command[*tampv1.BeginEditionRequest]{
-		gate:  (*Catalog).RefuseRead,
-		check: rules.CheckNamed[*tampv1.BeginEditionRequest], table: (*tampv1.BeginEditionRequest).GetTable, apply: (*Catalog).beginEdition,
+		gate:  (*shardState).RefuseRead,
+		check: rules.CheckNamed[*tampv1.BeginEditionRequest], table: (*tampv1.BeginEditionRequest).GetTable, apply: (*applier).beginEdition,
 	})
 }
 
 // EditionClock returns the time by which editions end. It never runs faster than real time, and those up to this number have ended.
-func (c *Catalog) EditionClock() int64 { return c.timeMs - editions.get(c).GetSkippedMs() }
+func (hs *holdSet) EditionClock() int64 { return hs.timeMs - editions.get(hs.parts).GetSkippedMs() }
 
 // LastEdition returns the highest number that an edition of the shard has had, or 0.
-func (c *Catalog) LastEdition() int64 { return editions.get(c).GetLastUntilMs() }
+func (hs *holdSet) LastEdition() int64 { return editions.get(hs.parts).GetLastUntilMs() }
 
 // EditionPrefixes returns the start of the paths of the editions of each of the shard's incarnations.
-func (c *Catalog) EditionPrefixes() (prefixes []string) {
-	for _, incarnation := range c.Incarnations() {
-		prefixes = append(prefixes, rules.EditionsPrefix(c.Settings().GetRoot(), incarnation))
+func (rd *Reader) EditionPrefixes() (prefixes []string) {
+	for _, incarnation := range rd.Incarnations() {
+		prefixes = append(prefixes, rules.EditionsPrefix(rd.Settings().GetRoot(), incarnation))
 	}
 	return prefixes
 }
 
-func (c *Catalog) beginEdition(req *tampv1.BeginEditionRequest) *wire.Outcome {
-	t := c.Table(req.GetTable())
+func (ap *applier) beginEdition(req *tampv1.BeginEditionRequest) *wire.Outcome {
+	t := ap.tables.Table(req.GetTable())
 	if t == nil {
 		return noTable(req.GetTable())
 	}
@@ -67,32 +67,32 @@ func (c *Catalog) beginEdition(req *tampv1.BeginEditionRequest) *wire.Outcome {
 	}
 	keepMs := t.state.Spec.GetIceberg().GetKeepMs()
 	useMs := keepMs / 2
-	hold := &wire.EditionHold{Table: uint64(t.state.TableID), SinceMs: c.timeMs, UntilMs: c.EditionClock() + editionSlackMs + int64(useMs+keepMs)}
-	holds := c.holdsWorthKeeping()
+	hold := &wire.EditionHold{Table: uint64(t.state.TableID), SinceMs: ap.timeMs, UntilMs: ap.holds.EditionClock() + editionSlackMs + int64(useMs+keepMs)}
+	holds := ap.holds.holdsWorthKeeping()
 	end := firstHoldOf(holds, t.state.TableID+1)
 	start := end
 	if end > 0 && holds[end-1].Table == hold.Table {
 		last := holds[end-1]
 		hold.UntilMs = max(hold.UntilMs, last.UntilMs+1)
-		if c.timeMs-last.SinceMs < int64(useMs/4) || hold.UntilMs == last.UntilMs+1 {
+		if ap.timeMs-last.SinceMs < int64(useMs/4) || hold.UntilMs == last.UntilMs+1 {
 			start, hold.SinceMs = end-1, last.SinceMs
 		}
 	}
 	if start == end && len(holds) >= maxEditionHolds {
 		return wire.Throttle(rules.MaxWaitMs, "engines are reading too many of the shard's tables: it keeps files for %d editions, which is the limit", len(holds))
 	}
-	editions.set(c, &wire.Editions{
-		Holds: slices.Replace(holds, start, end, hold), SkippedMs: editions.get(c).GetSkippedMs(), LastUntilMs: max(c.LastEdition(), hold.UntilMs),
+	editions.set(ap.parts, &wire.Editions{
+		Holds: slices.Replace(holds, start, end, hold), SkippedMs: editions.get(ap.parts).GetSkippedMs(), LastUntilMs: max(ap.holds.LastEdition(), hold.UntilMs),
 	})
-	name := rules.EditionName{Incarnation: c.Incarnation(), Number: uint64(hold.UntilMs), Table: t.state.TableID}
+	name := rules.EditionName{Incarnation: ap.Incarnation(), Number: uint64(hold.UntilMs), Table: t.state.TableID}
 	return &wire.Outcome{Edition: &tampv1.Edition{
-		TableId: hold.Table, Incarnation: name.Incarnation, Number: name.Number, Folder: name.Folder(c.Settings().GetRoot()), UseMs: useMs, KeepMs: keepMs,
+		TableId: hold.Table, Incarnation: name.Incarnation, Number: name.Number, Folder: name.Folder(ap.Settings().GetRoot()), UseMs: useMs, KeepMs: keepMs,
 	}}
 }
 
 // holdsWorthKeeping returns a new list of those in force, and of each table's last that ended lately.
-func (c *Catalog) holdsWorthKeeping() []*wire.EditionHold {
-	all, now := editions.get(c).GetHolds(), c.EditionClock()
+func (hs *holdSet) holdsWorthKeeping() []*wire.EditionHold {
+	all, now := editions.get(hs.parts).GetHolds(), hs.EditionClock()
 	kept := make([]*wire.EditionHold, 0, len(all)+1)
 	for i, h := range all {
 		followed := i+1 < len(all) && all[i+1].Table == h.Table && all[i+1].UntilMs <= now
@@ -109,10 +109,10 @@ func firstHoldOf(holds []*wire.EditionHold, table TableID) int {
 }
 
 // editionsOf returns the shard time from which editions keep a table's garbage, or math.MaxInt64, and any hold that ended before.
-func (c *Catalog) editionsOf(table TableID) (sinceMs int64, ended *wire.EditionHold) {
-	holds := editions.get(c).GetHolds()
+func (hs *holdSet) editionsOf(table TableID) (sinceMs int64, ended *wire.EditionHold) {
+	holds := editions.get(hs.parts).GetHolds()
 	for i := firstHoldOf(holds, table); i < len(holds) && TableID(holds[i].Table) == table; i++ {
-		if holds[i].UntilMs > c.EditionClock() {
+		if holds[i].UntilMs > hs.EditionClock() {
 			return holds[i].SinceMs, ended
 		}
 		ended = holds[i]
@@ -122,23 +122,23 @@ func (c *Catalog) editionsOf(table TableID) (sinceMs int64, ended *wire.EditionH
 
 // waitingSince returns the time of removal that a table's oldest garbage counts as having. What editions keep is not due,
 // and falls due when they end, so that the collector does not seem to be hours behind.
-func (c *Catalog) waitingSince(head table.TimedID) int64 {
-	sinceMs, ended := c.editionsOf(TableID(head.ID))
+func (rd *Reader) waitingSince(head table.TimedID) int64 {
+	sinceMs, ended := rd.holds.editionsOf(TableID(head.ID))
 	switch {
 	case head.TimeMs >= sinceMs:
 		return math.MaxInt64
 	case ended != nil && head.TimeMs >= ended.SinceMs:
-		return max(head.TimeMs, c.dueBeforeMs()-(c.EditionClock()-ended.UntilMs))
+		return max(head.TimeMs, rd.holds.dueBeforeMs()-(rd.holds.EditionClock()-ended.UntilMs))
 	}
 	return head.TimeMs
 }
 
 // inheritEditions precedes the jump to the local shard's time, in a state that is being adopted.
-func (c *Catalog) inheritEditions(local *Catalog) {
-	if editions.get(c) != nil || editions.get(local) != nil {
-		next := table.CloneMessage(editions.get(c))
-		next.SkippedMs += max(0, local.timeMs-c.timeMs)
-		next.LastUntilMs = max(next.LastUntilMs, local.LastEdition())
-		editions.set(c, next)
+func (hs *holdSet) inheritEditions(local *Catalog) {
+	if editions.get(hs.parts) != nil || editions.get(local.state.parts) != nil {
+		next := table.CloneMessage(editions.get(hs.parts))
+		next.SkippedMs += max(0, local.state.timeMs-hs.timeMs)
+		next.LastUntilMs = max(next.LastUntilMs, local.state.holds.LastEdition())
+		editions.set(hs.parts, next)
 	}
 }

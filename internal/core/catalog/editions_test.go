@@ -15,8 +15,8 @@ func TestATakeoversJumpInTimeEndsNoEdition(t *testing.T) {
 	parse(t, `begin_edition {table: "t"}`, entry.Commands[1])
 	edition := adopted.Apply(entry)[1].GetEdition()
 	local.Apply(&wire.Entry{TimeMs: 100 * table.DefaultKeepMs})
-	adopted.inherit(local)
-	if sinceMs, _ := adopted.editionsOf(TableID(edition.GetTableId())); sinceMs != 10 || adopted.EditionClock() != 10 || !adopted.HasDeadline() {
-		t.Errorf("%v keeps garbage from %d, by a clock at %d", edition, sinceMs, adopted.EditionClock())
+	adopted.applier.inherit(local)
+	if sinceMs, _ := adopted.state.holds.editionsOf(TableID(edition.GetTableId())); sinceMs != 10 || adopted.Reader().EditionClock() != 10 || !adopted.Reader().HasDeadline() {
+		t.Errorf("%v keeps garbage from %d, by a clock at %d", edition, sinceMs, adopted.Reader().EditionClock())
 	}
 }

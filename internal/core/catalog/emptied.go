@@ -21,16 +21,16 @@ const (
 )
 
 // noteEmptied follows the raising of the table's version.
-func (c *Catalog) noteEmptied(t *Table, cell Cell, written Version, merged bool) {
-	c.forgetEmptied(t, maxEmptiedCells-1)
+func (ap *applier) noteEmptied(t *Table, cell Cell, written Version, merged bool) {
+	ap.forgetEmptied(t, maxEmptiedCells-1)
 	t.state.Emptied.Add(&wire.EmptiedCell{
-		Partition: strings.Clone(cell.Partition), Window: cell.Window, Written: uint64(written), Merged: merged, Version: uint64(t.state.Version), AgeMs: c.ageMs,
+		Partition: strings.Clone(cell.Partition), Window: cell.Window, Written: uint64(written), Merged: merged, Version: uint64(t.state.Version), AgeMs: ap.ageMs,
 	})
 }
 
-func (c *Catalog) forgetEmptied(t *Table, keep int) {
+func (ap *applier) forgetEmptied(t *Table, keep int) {
 	e := &t.state.Emptied
-	for len(e.Latest) > keep || len(e.Latest) > 0 && e.Latest[0].AgeMs < c.ageMs-emptiedMemoryMs {
+	for len(e.Latest) > keep || len(e.Latest) > 0 && e.Latest[0].AgeMs < ap.ageMs-emptiedMemoryMs {
 		e.Sum -= table.DigestOfEmptied(e.Latest[0])
 		e.Forgotten, e.Latest = max(e.Forgotten, Version(e.Latest[0].Written)), e.Latest[1:]
 	}
@@ -40,23 +40,23 @@ func (c *Catalog) forgetEmptied(t *Table, keep int) {
 }
 
 // noteIfMergedAway follows a job's commit. The job's runs had this "written".
-func (c *Catalog) noteIfMergedAway(t *Table, cell Cell, written Version, around []Run) {
+func (ap *applier) noteIfMergedAway(t *Table, cell Cell, written Version, around []Run) {
 	if len(around) == 0 {
-		c.noteEmptied(t, cell, written, true)
+		ap.noteEmptied(t, cell, written, true)
 	}
 }
 
 // noteDropped follows the tidying of some packed runs. It passes over the cells that have, or are about to get, newer runs.
-func (c *Catalog) noteDropped(t *Table, packed string) {
+func (ap *applier) noteDropped(t *Table, packed string) {
 	if t.state.Dropped {
 		return
 	}
-	c.forgetEmptied(t, maxEmptiedCells)
+	ap.forgetEmptied(t, maxEmptiedCells)
 	var recent []cellVersion
 	for run := range runstore.Each(packed) {
 		switch facts := run.Facts(); {
-		case c.refilled[run.Cell]:
-		case facts.ArrivedMs < c.ageMs-emptiedMemoryMs:
+		case ap.refilled[run.Cell]:
+		case facts.ArrivedMs < ap.ageMs-emptiedMemoryMs:
 			t.state.Emptied.Forgotten = max(t.state.Emptied.Forgotten, facts.Written) // So retention fills no memory.
 		default:
 			recent = noteVersion(recent, run.Cell, facts.Written)
@@ -64,7 +64,7 @@ func (c *Catalog) noteDropped(t *Table, packed string) {
 	}
 	for _, v := range recent {
 		if _, hasRuns := t.Newest(v.Cell); !hasRuns {
-			c.noteEmptied(t, v.Cell, v.written, false)
+			ap.noteEmptied(t, v.Cell, v.written, false)
 		}
 	}
 }

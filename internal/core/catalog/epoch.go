@@ -29,112 +29,118 @@ import (
 const leastSkip, skipChoices = rules.LeastSkip, 1 << 42
 
 func init() {
-	register[*wire.Command_RecordLives]((*wire.Command).GetRecordLives, command[*wire.RecordLives]{apply: (*Catalog).recordLives})
+	register[*wire.Command_RecordLives]((*wire.Command).GetRecordLives, command[*wire.RecordLives]{apply: (*applier).recordLives})
 }
 
 // KnowsLives reports whether these generations, one for each replica, are the ones last recorded.
-func (c *Catalog) KnowsLives(lives []uint64) bool {
-	return c.starts.GetIncarnation() == c.Incarnation() && slices.Equal(c.starts.GetLives(), lives)
+func (hist *shardHistory) KnowsLives(lives []uint64) bool {
+	return hist.starts.GetIncarnation() == hist.Incarnation() && slices.Equal(hist.starts.GetLives(), lives)
 }
 
 // KnowsLife reports whether one generation is among those.
-func (c *Catalog) KnowsLife(life uint64) bool { return slices.Contains(c.starts.GetLives(), life) }
+func (hist *shardHistory) KnowsLife(life uint64) bool {
+	return slices.Contains(hist.starts.GetLives(), life)
+}
 
 // KnowsOnlySomeLives reports whether some replicas have recovered since the last record, but not all.
-func (c *Catalog) KnowsOnlySomeLives(lives []uint64) bool {
-	return c.starts != nil && c.starts.GetIncarnation() == c.Incarnation() && !c.KnowsLives(lives) && !c.isColdStart(lives)
+func (rd *Reader) KnowsOnlySomeLives(lives []uint64) bool {
+	return rd.history.starts != nil && rd.history.starts.GetIncarnation() == rd.Incarnation() && !rd.history.KnowsLives(lives) && !rd.history.isColdStart(lives)
 }
 
 // LastCounter returns the counter of the last token that the shard has issued.
-func (c *Catalog) LastCounter() uint64 { return c.lastCounter }
+func (rd *Reader) LastCounter() uint64 { return rd.lastCounter }
 
-func (c *Catalog) recordLives(req *wire.RecordLives) *wire.Outcome {
+func (ap *applier) recordLives(req *wire.RecordLives) *wire.Outcome {
 	// Their names are random, so they serve as the source of chance.
-	cold, first, random := c.isColdStart(req.GetLives()), c.starts == nil, table.Mix(req.GetLives()...)
-	c.starts = &wire.Starts{Incarnation: c.Incarnation(), Lives: slices.Clone(req.GetLives())}
+	cold, first, random := ap.history.isColdStart(req.GetLives()), ap.history.starts == nil, table.Mix(req.GetLives()...)
+	ap.history.starts = &wire.Starts{Incarnation: ap.Incarnation(), Lives: slices.Clone(req.GetLives())}
 	if cold {
-		c.beginEpoch(random)
-	} else if first && c.HasStore() {
+		ap.beginEpoch(random)
+	} else if first && ap.HasStore() {
 		// A disk that was copied just after init starts in the same way.
-		c.skipTokens(leastSkip + random%skipChoices)
-		c.chain = c.chain.BeginFirstEpoch(c.lastCounter+1, random)
+		ap.leases.skipTokens(leastSkip + random%skipChoices)
+		ap.history.chain = ap.history.chain.BeginFirstEpoch(ap.lastCounter+1, random)
 	}
 	return &wire.Outcome{}
 }
 
-func (c *Catalog) isColdStart(lives []uint64) bool {
+func (hist *shardHistory) isColdStart(lives []uint64) bool {
 	switch {
-	case c.starts == nil:
+	case hist.starts == nil:
 		// A shard that has issued tokens but recorded none has just been upgraded. A rehearsal on a copy looks the same.
-		return c.lastCounter > 0
-	case c.starts.GetIncarnation() != c.Incarnation():
+		return hist.lastCounter > 0
+	case hist.starts.GetIncarnation() != hist.Incarnation():
 		// A restore or an override has made all its paths new, and its takeover begins the epoch.
 		return false
 	}
-	return !slices.ContainsFunc(lives, c.KnowsLife)
+	return !slices.ContainsFunc(lives, hist.KnowsLife)
 }
 
 // beginEpoch follows a cold start or a takeover.
-func (c *Catalog) beginEpoch(random uint64) {
-	c.noteTokens(c.KnownTokens())
-	c.skipTokens(leastSkip + random%skipChoices)
-	c.chain = c.chain.BeginEpoch(c.lastCounter+1, random)
-	c.tagsAtEpoch()
+func (ap *applier) beginEpoch(random uint64) {
+	ap.history.noteTokens(ap.history.KnownTokens())
+	ap.leases.skipTokens(leastSkip + random%skipChoices)
+	ap.history.chain = ap.history.chain.BeginEpoch(ap.lastCounter+1, random)
+	ap.tagsAtEpoch()
 	// The log may end with ingests that a twin never committed, and whose writers have yet to hear of them.
-	if c.hasUnsettledIngests() {
-		c.chain = c.chain.Inherit()
+	if ap.history.hasUnsettledIngests() {
+		ap.history.chain = ap.history.chain.Inherit()
 	}
 }
 
 // skipTokens skips whole pages of verdicts, and closes the rest of the current one, so that every page can fill and be forgotten.
-func (c *Catalog) skipTokens(count uint64) {
-	for c.lastCounter%verdictsPerPage != 0 {
-		c.lastCounter++
-		c.verdicts.record(c.lastCounter, lateVerdict, c.timeMs)
+func (lb *leaseBook) skipTokens(count uint64) {
+	for lb.lastCounter%verdictsPerPage != 0 {
+		lb.lastCounter++
+		lb.verdicts.record(lb.lastCounter, lateVerdict, lb.timeMs)
 	}
-	c.lastCounter += count - count%verdictsPerPage
+	lb.lastCounter += count - count%verdictsPerPage
 }
 
 // noteIngest follows the commit of an ingest. If its token is of an earlier epoch, a twin that still is in that epoch may
 // take the upload for an orphan, unless a settled link has shut the twin out. See AwaitedLink.
-func (c *Catalog) noteIngest(counter uint64) {
-	if counter < c.chain.GetEpoch().GetFirstCounter() && c.HasStore() {
-		c.chain = c.chain.Inherit()
+func (hist *shardHistory) noteIngest(counter uint64) {
+	if counter < hist.chain.GetEpoch().GetFirstCounter() && hist.HasStore() {
+		hist.chain = hist.chain.Inherit()
 	}
 }
 
 // SequencesInDoubt reports whether such an ingest is unsettled. A producer that is told its sequence takes that for an acknowledgement.
-func (c *Catalog) SequencesInDoubt() bool { return !c.chain.IsSettled(c.chain.GetInherited()) }
+func (hist *shardHistory) SequencesInDoubt() bool {
+	return !hist.chain.IsSettled(hist.chain.GetInherited())
+}
 
 // forgetVerdicts counts the verdict memory from when a verdict could first be heard, which is not while sequences are in doubt.
-func (c *Catalog) forgetVerdicts() {
-	beforeMs := c.timeMs - int64(c.Settings().GetVerdictMemoryMs())
-	if c.Level() < wire.Level4 || !c.SequencesInDoubt() && c.chain.GetDoubtEndedMs() < beforeMs {
-		c.verdicts.forget(beforeMs, &c.blocks)
+func (ap *applier) forgetVerdicts() {
+	beforeMs := ap.timeMs - int64(ap.Settings().GetVerdictMemoryMs())
+	if ap.Level() < wire.Level4 || !ap.history.SequencesInDoubt() && ap.history.chain.GetDoubtEndedMs() < beforeMs {
+		ap.leases.verdicts.forget(beforeMs, &ap.leases.blocks)
 	}
 }
 
 // MayTellSequences is the reverse, for a read. That may come before the entry which notices a cold start.
-func (c *Catalog) MayTellSequences() bool { return !c.SequencesInDoubt() && !c.mayInheritSoon() }
+func (rd *Reader) MayTellSequences() bool {
+	return !rd.history.SequencesInDoubt() && !rd.history.mayInheritSoon()
+}
 
 // SetOwnLife gives the generation of this replica, or 0 if it has no vote. It is no part of the replicated state.
-func (c *Catalog) SetOwnLife(life uint64) { c.ownLife = life }
+func (c *Catalog) SetOwnLife(life uint64) { c.state.history.ownLife = life }
 
 // mayInheritSoon reports whether an epoch may be about to begin, and put the log's last ingests in doubt.
-func (c *Catalog) mayInheritSoon() bool {
-	return c.ownLife != 0 && !c.KnowsLife(c.ownLife) && c.hasUnsettledIngests()
+func (hist *shardHistory) mayInheritSoon() bool {
+	return hist.ownLife != 0 && !hist.KnowsLife(hist.ownLife) && hist.hasUnsettledIngests()
 }
 
-func (c *Catalog) hasUnsettledIngests() bool {
-	u := unsettled.of(c)
-	return u.count > u.settled && c.HasStore()
+func (hist *shardHistory) hasUnsettledIngests() bool {
+	u := unsettled.of(hist.parts)
+	return u.count > u.settled && hist.HasStore()
 }
 
-func (c *Catalog) issuedTokens() table.IssuedTokens {
-	return table.IssuedTokens{First: max(1, c.chain.GetEpoch().GetFirstCounter()), Last: c.lastCounter}
+func (hist *shardHistory) issuedTokens() table.IssuedTokens {
+	return table.IssuedTokens{First: max(1, hist.chain.GetEpoch().GetFirstCounter()), Last: hist.lastCounter}
 }
 
 // sweptTokens is those of them whose uploads have not been spared.
-func (c *Catalog) sweptTokens() table.IssuedTokens {
-	return table.IssuedTokens{First: max(1, c.chain.FirstSwept()), Last: c.lastCounter}
+func (hist *shardHistory) sweptTokens() table.IssuedTokens {
+	return table.IssuedTokens{First: max(1, hist.chain.FirstSwept()), Last: hist.lastCounter}
 }

@@ -33,7 +33,7 @@ func TestACopyNeitherReusesNorSweepsItsOriginalsTokens(t *testing.T) {
 	recordLives(original, 4, 5, 3)
 	recordLives(original, 4, 5, 6)
 	recordLives(copied, 7, 8, 9)
-	if ours, theirs := original.Chain().GetEpoch(), copied.Chain().GetEpoch(); ours != nil || theirs.GetNumber() != 1 {
+	if ours, theirs := original.Reader().Chain().GetEpoch(), copied.Reader().Chain().GetEpoch(); ours != nil || theirs.GetNumber() != 1 {
 		t.Fatalf("the original is in epoch %v, and the copy in %v", ours, theirs)
 	}
 	own := abandonIngest(copied)
@@ -45,7 +45,7 @@ func TestACopyNeitherReusesNorSweepsItsOriginalsTokens(t *testing.T) {
 		t.Errorf("both write %s", own)
 	}
 	orphans := func(c *Catalog) []string {
-		return collect.NewSweep(c.Sweep([]TableID{c.Table("t").ID()})).Orphans(paths)
+		return collect.NewSweep(c.Reader().Sweep([]TableID{c.Reader().Table("t").ID()})).Orphans(paths)
 	}
 	if got := orphans(reloaded(t, copied)); !slices.Equal(got, []string{own}) {
 		t.Errorf("the copy sweeps %v", got)
@@ -58,8 +58,8 @@ func TestACopyNeitherReusesNorSweepsItsOriginalsTokens(t *testing.T) {
 func TestANewIncarnationIsNoColdStart(t *testing.T) {
 	c := New(0, 1, nil)
 	recordLives(c, 1)
-	c.reincarnate(&wire.Reincarnate{Incarnation: 2})
-	if recordLives(c, 2); c.Chain().GetEpoch() != nil {
+	c.applier.reincarnate(&wire.Reincarnate{Incarnation: 2})
+	if recordLives(c, 2); c.Reader().Chain().GetEpoch() != nil {
 		t.Error("an override counts as a cold start")
 	}
 }
@@ -72,7 +72,7 @@ func TestTwoStartsOfADiskThatWasCopiedJustAfterInitShareNoName(t *testing.T) {
 		paths = append(paths, abandonIngest(c))
 	}
 	for i, c := range twins {
-		if got := collect.NewSweep(c.Sweep([]TableID{c.Table("t").ID()})).Orphans(paths); paths[0] == paths[1] || !slices.Equal(got, paths[i:i+1]) {
+		if got := collect.NewSweep(c.Reader().Sweep([]TableID{c.Reader().Table("t").ID()})).Orphans(paths); paths[0] == paths[1] || !slices.Equal(got, paths[i:i+1]) {
 			t.Errorf("of %v, twin %d sweeps %v", paths, i, got)
 		}
 	}

@@ -22,25 +22,25 @@ import (
 //     No part may merge c and E, since the rows of E would then come before those of d.
 
 // faultOf returns the fault that a door has found in a result, unless it is there only for members below level 5.
-func (c *Catalog) faultOf(req *wire.Result, t *Table) string {
+func (ap *applier) faultOf(req *wire.Result, t *Table) string {
 	switch splits := req.Rare.GetSplitsKey(); {
-	case splits && !c.takesSplitKeys(t) && c.isPacked(req):
+	case splits && !ap.takesSplitKeys(t) && ap.isPacked(req):
 		return "two files of a run share a key, and in a newest-wins table a run's files are key-disjoint"
-	case c.isPacked(req), splits && c.takesSplitKeys(t):
+	case ap.isPacked(req), splits && ap.takesSplitKeys(t):
 		return ""
 	}
 	return req.Rare.GetFault()
 }
 
 // takesSplitKeys reports whether a table's runs may have files that share a key.
-func (c *Catalog) takesSplitKeys(t *Table) bool { return c.Level() >= wire.Level5 && !t.NewestWins() }
+func (ap *applier) takesSplitKeys(t *Table) bool { return ap.Level() >= wire.Level5 && !t.NewestWins() }
 
 func namesFiles(part *wire.Part) bool { return part.GetFirstFile() != nil }
 
 // mayNameFiles takes a part of a round that does.
-func (c *Catalog) mayNameFiles(m *Merge, part *wire.Part) bool {
+func (ap *applier) mayNameFiles(m *Merge, part *wire.Part) bool {
 	isStretch := m.rewrite() == nil && string(part.GetMinKey()) == string(part.GetMaxKey())
-	return c.takesSplitKeys(m.Table) && len(part.GetSlices())+len(part.GetLifts()) == 0 && (part.GetPosition() != 0 || isStretch)
+	return ap.takesSplitKeys(m.Table) && len(part.GetSlices())+len(part.GetLifts()) == 0 && (part.GetPosition() != 0 || isStretch)
 }
 
 // A fileIndex is where a file is among a merge's drafts.

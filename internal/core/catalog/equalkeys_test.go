@@ -41,8 +41,8 @@ func TestAPartTakesThePlaceOfTheFilesThatItNames(t *testing.T) {
 		c, _ := withHotKey(t, test.part)
 		c = reloaded(t, c)
 		applyLines(t, c, fmt.Sprintf(`commit {#2 runs {%s}}`, test.output), `merge_step {table: 64 merge: 1 round {number: 1}}`)
-		if c = reloaded(t, c); namesIn(c) != want || c.Table("t").state.Size.Runs != 1 {
-			t.Errorf("the table has %q in %d runs, want %q in one", namesIn(c), c.Table("t").state.Size.Runs, want)
+		if c = reloaded(t, c); namesIn(c) != want || c.Reader().Table("t").state.Size.Runs != 1 {
+			t.Errorf("the table has %q in %d runs, want %q in one", namesIn(c), c.Reader().Table("t").state.Size.Runs, want)
 		}
 	}
 }
@@ -81,7 +81,7 @@ func TestAMoveKeepsTheOlderRowsOfAKeyFirst(t *testing.T) {
 		c := New(0, 1, nil)
 		applyLines(t, c, strings.Replace(appendOnlySstables, "sstable", test.format, 1), `begin_ingest {table: "t"}`, `commit {#1 `+test.runs+`}`,
 			`merge_step {table: 64 positions: [1, 2] round {}}`)
-		if runs := c.Table("t").state.Size.Runs; runs != test.want || namesIn(c) != "AB" {
+		if runs := c.Reader().Table("t").state.Size.Runs; runs != test.want || namesIn(c) != "AB" {
 			t.Errorf("%v: the table has %q in %d runs", test, namesIn(c), runs)
 		}
 	}
@@ -110,13 +110,13 @@ func TestAnUnsortedTableNeedsLevel5AndItsWorkersAndKeepsItsLackOfOrder(t *testin
 	t.Parallel()
 	const create = `create_table {spec {name: "t" format: "parquet" merge_rule: MERGE_RULE_APPEND_ONLY format_options: "{\"unsorted\":true}"}}`
 	for _, cmd := range entryOf(t, create, `alter_table {table: "t" format_options: "{\"unsorted\":true}"}`).Commands {
-		if StateLevel(cmd); NewAtLevel(wire.Level4, 0, 1, nil).RefuseAboveLevel(cmd) == nil {
+		if StateLevel(cmd); NewAtLevel(wire.Level4, 0, 1, nil).Reader().RefuseAboveLevel(cmd) == nil {
 			t.Errorf("%v may be logged at level 4", cmd)
 		}
 	}
 	c := New(0, 1, nil)
 	altered := applyLines(t, c, create, `begin_ingest {table: "t"}`, `commit {#1 runs {file(1, A, 5, a, a)}}`, `alter_table {table: "t" format_options: "{\"sort_by\":[\"k\"]}"}`)
-	if table := c.Table("t"); altered.GetRefusal() == nil || table.NeededOfWorkers() != "parquet+unsorted" || !table.Spec().SplitsKeys() {
+	if table := c.Reader().Table("t"); altered.GetRefusal() == nil || table.NeededOfWorkers() != "parquet+unsorted" || !table.Spec().SplitsKeys() {
 		t.Errorf("a sort order gave %v, and workers need %q", altered, table.NeededOfWorkers())
 	}
 }

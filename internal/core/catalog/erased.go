@@ -22,21 +22,21 @@ type holder struct {
 func (h holder) holds() bool { return h.what != "" }
 
 // holdersOfRows are asked in order, and a deletion names the first that holds. Those that waiting does not end come first.
-var holdersOfRows = []func(c *Catalog, t *Table, d *wire.SavedDeletion, nowMs int64) holder{
-	(*Catalog).heldByCategories,
-	(*Catalog).heldByBucket,
-	(*Catalog).heldByFiles,
-	(*Catalog).heldByPacks,
-	(*Catalog).heldByChain,
-	(*Catalog).heldInStore,
+var holdersOfRows = []func(ss *shardState, t *Table, d *wire.SavedDeletion, nowMs int64) holder{
+	(*shardState).heldByCategories,
+	(*shardState).heldByBucket,
+	(*shardState).heldByFiles,
+	(*shardState).heldByPacks,
+	(*shardState).heldByChain,
+	(*shardState).heldInStore,
 }
 
 // Deletions describes a table's, at a time in Unix ms. With 0, the times of their erasure count from now.
-func (c *Catalog) Deletions(t *Table, nowMs int64) (all []*tampv1.Deletion) {
+func (rd *Reader) Deletions(t *Table, nowMs int64) (all []*tampv1.Deletion) {
 	for _, d := range t.state.AllDeletions() {
 		shown := t.state.ShowDeletion(d)
 		if shown.State == tampv1.DeletionState_DELETION_STATE_DONE {
-			if h := c.holderOf(t, d, nowMs); h.holds() {
+			if h := rd.holderOf(t, d, nowMs); h.holds() {
 				shown.KeptBy, shown.ErasedUnixMs = h.what, h.untilMs
 			} else {
 				shown.State = tampv1.DeletionState_DELETION_STATE_ERASED
@@ -45,16 +45,16 @@ func (c *Catalog) Deletions(t *Table, nowMs int64) (all []*tampv1.Deletion) {
 		all = append(all, shown)
 	}
 	if len(all) > 0 {
-		for _, remains := range c.remainsOfNamesakes(t, nowMs) {
+		for _, remains := range rd.remainsOfNamesakes(t, nowMs) {
 			AlsoKeptBy(all, remains)
 		}
 	}
 	return all
 }
 
-func (c *Catalog) holderOf(t *Table, d *wire.SavedDeletion, nowMs int64) holder {
+func (rd *Reader) holderOf(t *Table, d *wire.SavedDeletion, nowMs int64) holder {
 	for _, ask := range holdersOfRows {
-		if h := ask(c, t, d, nowMs); h.holds() {
+		if h := ask(rd.shardState, t, d, nowMs); h.holds() {
 			return h
 		}
 	}
@@ -62,10 +62,10 @@ func (c *Catalog) holderOf(t *Table, d *wire.SavedDeletion, nowMs int64) holder 
 }
 
 // remainsOfNamesakes describes the dropped tables that had a table's name before it. A backup gives the rows of whichever had it then.
-func (c *Catalog) remainsOfNamesakes(t *Table, nowMs int64) (all []*tampv1.TableCopy) {
-	for _, id := range c.droppedIDs[t.state.Spec.GetName()] {
-		if follows(c.lineOf(t), id) {
-			all = append(all, c.Remains(id, nowMs))
+func (rd *Reader) remainsOfNamesakes(t *Table, nowMs int64) (all []*tampv1.TableCopy) {
+	for _, id := range rd.tables.droppedIDs[t.state.Spec.GetName()] {
+		if follows(rd.tables.lineOf(t), id) {
+			all = append(all, rd.Remains(id, nowMs))
 		}
 	}
 	return all
@@ -76,105 +76,105 @@ func hadOrderedCategories(t *Table, d *wire.SavedDeletion) bool {
 	return d.Ordered || table.HasOrderedCategories(t.state.Spec)
 }
 
-func (c *Catalog) heldByCategories(t *Table, d *wire.SavedDeletion, nowMs int64) holder {
+func (ss *shardState) heldByCategories(t *Table, d *wire.SavedDeletion, nowMs int64) holder {
 	if !hadOrderedCategories(t, d) {
 		return holder{}
 	}
-	return holder{what: keptAsCategories(c.heldByFiles(t, d, nowMs).what)}
+	return holder{what: keptAsCategories(ss.heldByFiles(t, d, nowMs).what)}
 }
 
 // heldByBucket spares a deletion that a search has cleared. Versioning that was turned on after that has kept none of its rows.
-func (c *Catalog) heldByBucket(_ *Table, d *wire.SavedDeletion, _ int64) holder {
-	if c.isSearchedClean(d) {
+func (ss *shardState) heldByBucket(_ *Table, d *wire.SavedDeletion, _ int64) holder {
+	if ss.history.isSearchedClean(d) {
 		return holder{}
 	}
-	return holder{what: c.Purges().GetBucketKeeps()}
+	return holder{what: ss.history.Purges().GetBucketKeeps()}
 }
 
 // heldByFiles covers the data files that the catalog knows of: garbage, those that backups keep, imported ones, and lost uploads.
-func (c *Catalog) heldByFiles(t *Table, d *wire.SavedDeletion, nowMs int64) holder {
-	what, untilMs := c.keeperUntil(t, d, nowMs)
+func (ss *shardState) heldByFiles(t *Table, d *wire.SavedDeletion, nowMs int64) holder {
+	what, untilMs := ss.keeperUntil(t, d, nowMs)
 	return holder{what, untilMs}
 }
 
 // heldByChain covers the links and checkpoints that have the request, and the keys and bounds of the replaced files.
-func (c *Catalog) heldByChain(_ *Table, d *wire.SavedDeletion, nowMs int64) holder {
+func (ss *shardState) heldByChain(_ *Table, d *wire.SavedDeletion, nowMs int64) holder {
 	const history = "the catalog's history, which has the request and the old files' first and last keys"
-	if !c.HasStore() || c.isSearchedClean(d) {
+	if !ss.HasStore() || ss.history.isSearchedClean(d) {
 		return holder{}
 	}
-	if c.Level() < wire.Level5 {
+	if ss.Level() < wire.Level5 {
 		return holder{what: history + `, until "tamp upgrade finish"`}
 	}
 	cleanFrom := ""
 	if d.Erasure != nil {
-		cleanFrom = CleanFrom(c.Purges(), d.Erasure.Purges[0].Number)
+		cleanFrom = CleanFrom(ss.history.Purges(), d.Erasure.Purges[0].Number)
 	}
 	isEarlier := func(h *wire.BackupHold) bool {
 		return cleanFrom == "" || h.At.GetLink() != "" && h.At.GetLink() < cleanFrom
 	}
 	switch {
-	case slices.ContainsFunc(c.backups.Holds, isEarlier):
+	case slices.ContainsFunc(ss.holds.backups.Holds, isEarlier):
 		return holder{what: history + `, until the backups that need it have expired: see "tamp backup list"`}
-	case cleanFrom == "" || c.chain.GetFloor() < cleanFrom:
-		return holder{history, nowMs + int64(c.deleteDelayMs())}
+	case cleanFrom == "" || ss.history.chain.GetFloor() < cleanFrom:
+		return holder{history, nowMs + int64(ss.holds.deleteDelayMs())}
 	}
 	return holder{}
 }
 
 // heldInStore gives the result of the last search of the store, if the store is still as it was then.
-func (c *Catalog) heldInStore(_ *Table, d *wire.SavedDeletion, _ int64) holder {
+func (ss *shardState) heldInStore(_ *Table, d *wire.SavedDeletion, _ int64) holder {
 	switch {
-	case !c.HasStore():
+	case !ss.HasStore():
 		return holder{}
-	case d.Erasure.GetSearchedIn() != c.StoreMark():
+	case d.Erasure.GetSearchedIn() != ss.history.StoreMark():
 		return holder{what: "perhaps objects that the catalog does not list, until the store has been searched"}
 	}
 	return holder{what: d.Erasure.GetFound()}
 }
 
 // keeperUntil is keeperOf with a time in Unix ms, or 0.
-func (c *Catalog) keeperUntil(t *Table, d *wire.SavedDeletion, nowMs int64) (keeper string, untilMs int64) {
-	keeper, forMs := c.keeperOf(t, d, nowMs)
+func (ss *shardState) keeperUntil(t *Table, d *wire.SavedDeletion, nowMs int64) (keeper string, untilMs int64) {
+	keeper, forMs := ss.holds.keeperOf(t, d, nowMs)
 	isListed := func(list *wire.LostIngests) bool { return list.Spec.GetName() == t.state.Spec.GetName() }
-	uploads := earlier.get(c)
+	uploads := earlier.get(ss.parts)
 	switch {
-	case slices.ContainsFunc(salvage.get(c).GetLists(), isListed):
+	case slices.ContainsFunc(salvage.get(ss.parts).GetLists(), isListed):
 		return `uploads that a recovery has left out: see "tamp salvage"`, 0
 	case uploads.GetMoved():
 		return `old files that a copy of the bucket may have kept: see "tamp salvage --remove-uploads"`, 0
-	case uploads.GetUploads().GetObjects() > 0 || keeper == "" && c.hasUncountedUploads():
+	case uploads.GetUploads().GetObjects() > 0 || keeper == "" && ss.history.hasUncountedUploads():
 		return `uploads that may be those of lost commits: see "tamp salvage --remove-uploads"`, 0
 	case forMs <= 0:
 		return keeper, 0
 	}
-	if loadMs := c.loadsKeepMs(t, d, nowMs); loadMs > forMs {
+	if loadMs := ss.holds.loadsKeepMs(t, d, nowMs); loadMs > forMs {
 		return "an Iceberg engine's load", nowMs + loadMs
 	}
 	return keeper, nowMs + forMs
 }
 
 // loadsKeepMs returns for how long the editions in force keep a deletion's garbage. Each has the time that was set at its grant.
-func (c *Catalog) loadsKeepMs(t *Table, d *wire.SavedDeletion, nowMs int64) (forMs int64) {
-	removedMs := c.timeMs
+func (hs *holdSet) loadsKeepMs(t *Table, d *wire.SavedDeletion, nowMs int64) (forMs int64) {
+	removedMs := hs.timeMs
 	if oldest, ok := t.state.Garbage.Oldest(); ok && d.LastHold+d.LastMark == 0 && d.Shown.DoneUnixMs != 0 {
-		removedMs = max(oldest.RemovedMs, c.timeMs-(nowMs-d.Shown.DoneUnixMs))
+		removedMs = max(oldest.RemovedMs, hs.timeMs-(nowMs-d.Shown.DoneUnixMs))
 	}
-	holds := editions.get(c).GetHolds()
+	holds := editions.get(hs.parts).GetHolds()
 	for _, h := range holds[firstHoldOf(holds, t.state.TableID):firstHoldOf(holds, t.state.TableID+1)] {
 		if h.SinceMs <= removedMs {
-			forMs = max(forMs, h.UntilMs-c.EditionClock())
+			forMs = max(forMs, h.UntilMs-hs.EditionClock())
 		}
 	}
 	return forMs
 }
 
 // keeperOf says what may keep a deletion's rows in the store for longest, or "", and for about how long. That is 0 if it takes an operator.
-func (c *Catalog) keeperOf(t *Table, d *wire.SavedDeletion, nowMs int64) (keeper string, forMs int64) {
+func (hs *holdSet) keeperOf(t *Table, d *wire.SavedDeletion, nowMs int64) (keeper string, forMs int64) {
 	// A published table's editions keep files for up to twice their time.
-	settings, delayMs := c.Settings(), int64(c.deleteDelayMs()+2*t.state.Spec.GetIceberg().GetKeepMs())
-	n, _ := table.FindHold(c.backups.Holds, d.LastHold+1)
-	older, newer := c.backups.Holds[:n], c.backups.Holds[n:]
+	settings, delayMs := hs.Settings(), int64(hs.deleteDelayMs()+2*t.state.Spec.GetIceberg().GetKeepMs())
+	n, _ := table.FindHold(hs.backups.Holds, d.LastHold+1)
+	older, newer := hs.backups.Holds[:n], hs.backups.Holds[n:]
 	isKept := d.LastHold != 0 && (t.state.Kept.Files > 0 || d.LastMark != 0)
 	inBackup, isGarbage := isKept && len(older) > 0, isKept || d.LastMark != 0 || t.state.Garbage.Collected() < d.LastGarbage
 	switch {
@@ -205,23 +205,23 @@ func (c *Catalog) keeperOf(t *Table, d *wire.SavedDeletion, nowMs int64) (keeper
 }
 
 // noteKeepers follows the end of a deletion.
-func (c *Catalog) noteKeepers(t *Table, d *wire.SavedDeletion) {
-	d.PacksThrough = c.packsThroughNow(t)
+func (hs *holdSet) noteKeepers(t *Table, d *wire.SavedDeletion) {
+	d.PacksThrough = hs.packsThroughNow(t)
 	if d.LastGarbage = t.state.Garbage.Last(); t.Tidying() {
 		d.LastMark = uint64(t.state.RunList.Marks[len(t.state.RunList.Marks)-1].Through)
 	}
 	if t.state.Kept.Files > 0 || t.Tidying() {
-		d.LastHold = c.backups.GetLast()
+		d.LastHold = hs.backups.GetLast()
 	}
 }
 
 // reviveKeepers follows a rewind, given the deletions that had ended in the state that it left, and whether it has moved garbage.
 // If one had not ended there, an earlier rewind had brought its rows back, so they have only now left the table.
-func (c *Catalog) reviveKeepers(t *Table, hadEnded []*wire.SavedDeletion, moved bool) {
+func (off *Offline) reviveKeepers(t *Table, hadEnded []*wire.SavedDeletion, moved bool) {
 	if len(t.state.Deletions.GetEnded()) == 0 {
 		return
 	}
-	ended := c.changeDeletions(t).Ended
+	ended := off.applier.changeDeletions(t).Ended
 	for i := range ended {
 		d := copyOfDeletion(ended[i])
 		ended[i] = d
@@ -229,19 +229,19 @@ func (c *Catalog) reviveKeepers(t *Table, hadEnded []*wire.SavedDeletion, moved 
 			d.LastGarbage, d.LastMark, d.LastHold = hadEnded[j].LastGarbage, 0, hadEnded[j].LastHold
 			d.PacksThrough = hadEnded[j].PacksThrough
 		} else {
-			c.noteKeepers(t, d)
+			off.holds.noteKeepers(t, d)
 			d.Erasure = nil
 		}
 	}
 }
 
 // followKeepers follows the making of garbage from files that left the table earlier: dropped runs, or all those that ended backups had kept.
-func (c *Catalog) followKeepers(t *Table, released bool) {
+func (ap *applier) followKeepers(t *Table, released bool) {
 	waits := func(d *wire.SavedDeletion) bool { return d.LastMark != 0 || released && d.LastHold != 0 }
 	if !slices.ContainsFunc(t.state.Deletions.GetEnded(), waits) {
 		return
 	}
-	ended := c.changeDeletions(t).Ended
+	ended := ap.changeDeletions(t).Ended
 	for i, d := range ended {
 		if !waits(d) {
 			continue
@@ -250,7 +250,7 @@ func (c *Catalog) followKeepers(t *Table, released bool) {
 		if ended[i], d.LastGarbage = d, t.state.Garbage.Last(); !t.Tidying() || uint64(t.state.RunList.Marks[0].Through) > d.LastMark {
 			d.LastMark = 0
 		}
-		if older, _ := table.FindHold(c.backups.Holds, d.LastHold+1); released && older == 0 {
+		if older, _ := table.FindHold(ap.holds.backups.Holds, d.LastHold+1); released && older == 0 {
 			d.LastHold = 0
 		}
 	}

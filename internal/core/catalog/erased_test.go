@@ -9,7 +9,7 @@ import (
 )
 
 func (c *backedUp) lastDeletion() *tampv1.Deletion {
-	all := c.Deletions(c.Table("t"), 1)
+	all := c.Reader().Deletions(c.Reader().Table("t"), 1)
 	return all[len(all)-1]
 }
 
@@ -18,14 +18,14 @@ func TestAForgottenSuccessorsDeletionsAreNamedForAsLongAsTheBackup(t *testing.T)
 	c := newBackedUp()
 	c.act(t, "write")
 	c.do(c.backUp()...)
-	past := c.fork(t).Table("t").Image()
+	past := c.fork(t).Reader().Table("t").Image()
 	c.act(t, "remake"+strings.Repeat(" delete finish", 20)+" remake")
 	c.finishTidying()
 	c.Apply(&wire.Entry{TimeMs: 86_400_000})
-	if c = c.fork(t); !c.forgotten(2 * past.ID()) {
+	if c = c.fork(t); !c.state.tables.forgotten(2 * past.ID()) {
 		t.Fatal("the successor is not forgotten")
 	}
-	for _, present := range []*tampv1.DeletionList{c.ListDeletions(c.TableByID(past.ID()), 0), c.AllDeletions()[past.ID()]} {
+	for _, present := range []*tampv1.DeletionList{c.Reader().ListDeletions(c.Reader().TableByID(past.ID()), 0), c.Reader().AllDeletions()[past.ID()]} {
 		if undone := past.UndoneByCopy(present); len(undone.Deletions)+int(undone.Unlisted) != 20 {
 			t.Errorf("a restore of the first table names %v", undone)
 		}
@@ -36,7 +36,7 @@ func TestARestoreNamesADeletionThatWasCancelledPartWay(t *testing.T) {
 	t.Parallel()
 	for rows := range uint64(2) {
 		present := &tampv1.DeletionList{Deletions: []*tampv1.Deletion{{Number: 1, Request: 1, State: tampv1.DeletionState_DELETION_STATE_CANCELLED, DeletedRows: rows}}}
-		if undone := newBackedUp().Table("t").Image().UndoneByCopy(present); uint64(len(undone.Deletions)) != rows {
+		if undone := newBackedUp().Reader().Table("t").Image().UndoneByCopy(present); uint64(len(undone.Deletions)) != rows {
 			t.Errorf("after %d rows went, it names %v", rows, undone)
 		}
 	}
@@ -49,14 +49,14 @@ func TestRowsAreNotErasedWhileALostWritesUploadMayHaveThem(t *testing.T) {
 	c := loser.fork(t)
 	loser.act(t, "write")
 	c.do(c.coldStart(2))
-	c.inheritLost(loser.Catalog)
+	c.applier.inheritLost(loser.Catalog)
 	c.act(t, "delete finish")
 	if d := c.lastDeletion(); !strings.Contains(d.KeptBy, "tamp salvage") {
 		t.Errorf("before the salvage it is %v", d)
 	}
-	list := salvage.get(c.Catalog).Lists[0]
+	list := salvage.get(c.state.parts).Lists[0]
 	c.do(&wire.Command{Op: &wire.Command_Salvage{Salvage: &wire.SalvageStep{
-		Kind: wire.SalvageStep_KIND_BEGIN, List: list.Number, Id: list.Ingests[0].Id, Terms: c.termsOf(list), GiveUp: true,
+		Kind: wire.SalvageStep_KIND_BEGIN, List: list.Number, Id: list.Ingests[0].Id, Terms: c.applier.termsOf(list), GiveUp: true,
 	}}})
 	c.checkErasureFollowsTheCountOfUploads(t)
 }
@@ -65,7 +65,7 @@ func (c *backedUp) checkErasureFollowsTheCountOfUploads(t *testing.T) {
 	t.Helper()
 	for _, objects := range []uint64{1, 0} {
 		c.do(&wire.Command{Op: &wire.Command_Earlier{Earlier: &wire.EarlierStep{
-			Kind: wire.EarlierStep_KIND_COUNTED, FirstCounter: c.firstCounter(), Uploads: &tampv1.EarlierUploads{Objects: objects},
+			Kind: wire.EarlierStep_KIND_COUNTED, FirstCounter: c.state.history.firstCounter(), Uploads: &tampv1.EarlierUploads{Objects: objects},
 		}}})
 		c.purgeAndSearch()
 		if d := c.lastDeletion(); (d.State == tampv1.DeletionState_DELETION_STATE_ERASED) != (objects == 0) {
@@ -94,7 +94,7 @@ func TestGoingBackNamesTheDeletionsOfACopyFromAnotherShard(t *testing.T) {
 	past := head.fork(t)
 	applyLines(t, head.Catalog, `create_table {spec {name: "t" format: "f" restoring: "restore 2026-01-02T15:04:05Z 65"}}`, `alter_table {table: "t" id: 64 restored: true}`)
 	head.act(t, "delete")
-	if undone := past.UndoneByGoingBack(head.AllDeletions()); len(undone) != 1 || len(undone[0].Deletions) != 1 {
+	if undone := past.Reader().UndoneByGoingBack(head.Reader().AllDeletions()); len(undone) != 1 || len(undone[0].Deletions) != 1 {
 		t.Errorf("it names %v", undone)
 	}
 }

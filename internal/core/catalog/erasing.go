@@ -16,8 +16,8 @@ import (
 // This file has what the leader's chore of erasure reads. It changes nothing.
 
 // TablesWithEndedDeletions yields those with higher ids, by rising id. They are only for reading, at once.
-func (c *Catalog) TablesWithEndedDeletions(after TableID) func(yield func(*Table) bool) {
-	return c.tablesOf(&c.hadDeletions, after)
+func (rd *Reader) TablesWithEndedDeletions(after TableID) func(yield func(*Table) bool) {
+	return rd.ahead.tablesOf(&rd.tables.hadDeletions, after)
 }
 
 // ErasureWork is what the leader can do now for a table's deletions that are done.
@@ -34,37 +34,37 @@ type ErasureWork struct {
 }
 
 // ErasureWork looks at one table.
-func (c *Catalog) ErasureWork(t *Table) ErasureWork {
-	work := ErasureWork{Table: t.state.TableID, Source: c.sourceOf(t.state.TableID)}
+func (rd *Reader) ErasureWork(t *Table) ErasureWork {
+	work := ErasureWork{Table: t.state.TableID, Source: rd.tables.sourceOf(t.state.TableID)}
 	for _, d := range t.state.Deletions.GetEnded() {
-		if d.Shown.State != tampv1.DeletionState_DELETION_STATE_DONE || c.isSearchedClean(d) {
+		if d.Shown.State != tampv1.DeletionState_DELETION_STATE_DONE || rd.history.isSearchedClean(d) {
 			continue
 		}
 		work.Waits = true
 		switch {
-		case c.heldByFiles(t, d, 0).holds() || hadOrderedCategories(t, d):
+		case rd.heldByFiles(t, d, 0).holds() || hadOrderedCategories(t, d):
 		case d.Erasure == nil:
 			work.ToPurge = append(work.ToPurge, d.Shown.Request)
-		case !c.heldByChain(t, d, 0).holds() && !c.heldByPacks(t, d, 0).holds():
+		case !rd.heldByChain(t, d, 0).holds() && !rd.heldByPacks(t, d, 0).holds():
 			work.ToSearch = append(work.ToSearch, d)
 		}
 	}
-	if len(work.ToPurge) > 0 && slices.ContainsFunc(c.remainsOfNamesakes(t, 0), func(r *tampv1.TableCopy) bool { return r.KeptBy != "" }) {
+	if len(work.ToPurge) > 0 && slices.ContainsFunc(rd.remainsOfNamesakes(t, 0), func(r *tampv1.TableCopy) bool { return r.KeptBy != "" }) {
 		work.ToPurge = nil
 	}
 	return work
 }
 
-func (c *Catalog) isSearchedClean(d *wire.SavedDeletion) bool {
-	return d.Erasure.GetSearchedIn() == c.StoreMark() && d.Erasure.GetFound() == ""
+func (hist *shardHistory) isSearchedClean(d *wire.SavedDeletion) bool {
+	return d.Erasure.GetSearchedIn() == hist.StoreMark() && d.Erasure.GetFound() == ""
 }
 
 // noteImportedFolder keeps the folder that has all of a table's imported paths, or their originals. A search of the store looks there.
-func (c *Catalog) noteImportedFolder(t *Table, runs []*tampv1.Run) {
-	if c.Level() < wire.Level5 {
+func (ap *applier) noteImportedFolder(t *Table, runs []*tampv1.Run) {
+	if ap.Level() < wire.Level5 {
 		return
 	}
-	copies, isFirst := rules.ImportCopies(c.Settings().GetRoot(), t.state.TableID), t.state.ImportedRuns == 0
+	copies, isFirst := rules.ImportCopies(ap.Settings().GetRoot(), t.state.TableID), t.state.ImportedRuns == 0
 	for _, run := range runs {
 		for _, f := range run.GetFiles() {
 			path := strings.TrimPrefix(rules.WithoutTry(copies, f.GetPath()), copies)
@@ -94,19 +94,19 @@ type Inventory struct {
 }
 
 // Inventory returns nil if there is no such table.
-func (c *Catalog) Inventory(id TableID) *Inventory {
-	t := c.table(id)
+func (rd *Reader) Inventory(id TableID) *Inventory {
+	t := rd.tables.table(id)
 	if t == nil {
 		return nil
 	}
-	inventory := &Inventory{Uploads: c.TableFolder(id), Packs: packname.Prefix(t.state.Root, c.Incarnation(), c.shard), image: t.Image(), open: c.openTokens()}
-	inventory.packs = packInventory{packs.of(c).Frozen(), t.state.PacksThrough()}
+	inventory := &Inventory{Uploads: rd.TableFolder(id), Packs: packname.Prefix(t.state.Root, rd.Incarnation(), rd.shard), image: t.Image(), open: rd.openTokens()}
+	inventory.packs = packInventory{packs.of(rd.parts).Frozen(), t.state.PacksThrough()}
 	if t.state.ImportedRuns == 0 {
 		return inventory
 	}
-	inventory.ledger, inventory.Imports = c.ledger.frozen(), []string{rules.AllImportCopies(t.state.Root)}
+	inventory.ledger, inventory.Imports = rd.tables.ledger.frozen(), []string{rules.AllImportCopies(t.state.Root)}
 	// An import below level 5 noted no folder. The whole bucket is worth listing only if objects may have come back.
-	if t.state.ImportedUnder != "" || c.storeMayHaveMoved() || len(c.chain.GetRollbacks()) > 0 {
+	if t.state.ImportedUnder != "" || rd.leases.storeMayHaveMoved() || len(rd.history.chain.GetRollbacks()) > 0 {
 		inventory.Imports = append(inventory.Imports, t.state.ImportedUnder)
 	}
 	return inventory

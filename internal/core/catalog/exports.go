@@ -14,9 +14,9 @@ func ExportsOf(uses *tampv1.BackupUses) []int64 {
 }
 
 // withExports is withUses, and tells exports apart if the level allows.
-func (c *Catalog) withExports(had, more *tampv1.BackupUses) *tampv1.BackupUses {
+func (ap *applier) withExports(had, more *tampv1.BackupUses) *tampv1.BackupUses {
 	uses := withUses(had, more)
-	if c.Level() >= wire.Level4 && len(had.GetExports())+len(more.GetExports()) > 0 {
+	if ap.Level() >= wire.Level4 && len(had.GetExports())+len(more.GetExports()) > 0 {
 		uses.Exported, uses.Exports = true, union(ExportsOf(had), ExportsOf(more))
 	}
 	return uses

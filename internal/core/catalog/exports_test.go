@@ -25,13 +25,13 @@ func TestARequestThatNamesNoUseOfABackupEndsAtMostOne(t *testing.T) {
 		if name == "exports" && !take(wire.BackupStep_KIND_UNKEEP, &tampv1.BackupUses{Exported: true}) {
 			t.Error("KeepBackup ended two exports, and named neither")
 		}
-		if !take(wire.BackupStep_KIND_DELETE, nil) || len(c.Backups().GetHolds()) != 1 {
+		if !take(wire.BackupStep_KIND_DELETE, nil) || len(c.Reader().Backups().GetHolds()) != 1 {
 			t.Errorf("a backup with two %s was deleted", name)
 		}
 		if take(wire.BackupStep_KIND_UNKEEP, uses[0]); name == "exports" && !take(wire.BackupStep_KIND_UNKEEP, &tampv1.BackupUses{Exported: true}) {
 			t.Error("a late request for the first export has ended the second")
 		}
-		if take(wire.BackupStep_KIND_DELETE, nil) || len(c.Backups().GetHolds()) != 0 {
+		if take(wire.BackupStep_KIND_DELETE, nil) || len(c.Reader().Backups().GetHolds()) != 0 {
 			t.Errorf("a backup stays for the last of its %s", name)
 		}
 	}

@@ -130,9 +130,9 @@ func (j *Job) mayKeepInputs(result *wire.Result) bool {
 }
 
 // keepInputs ends a job whose files have none of its deletions' rows after all.
-func (c *Catalog) keepInputs(j *Job) {
-	c.endJob(j)
-	edits, at := c.editsIn(j.Table, j.spans[0]), 0
+func (ap *applier) keepInputs(j *Job) {
+	ap.endJob(j)
+	edits, at := ap.editsIn(j.Table, j.spans[0]), 0
 	for run := range runstore.Each(j.inputs) {
 		for edits[at].Position != run.Position {
 			at++
@@ -142,8 +142,8 @@ func (c *Catalog) keepInputs(j *Job) {
 		edits[at].Edit = j.removalOf(run)
 		edits[at].Inserts = files
 	}
-	c.saveEdits(j.Table, j.spans[0], edits)
+	ap.saveEdits(j.Table, j.spans[0], edits)
 	if j.merge.BetweenRounds() {
-		c.observer.RoundEnded(j.merge)
+		ap.observer.RoundEnded(j.merge)
 	}
 }

@@ -17,48 +17,48 @@ import (
 // news looks for itself.
 
 // BeginsEpoch reports whether recording these generations would, since they show a cold start.
-func (c *Catalog) BeginsEpoch(lives []uint64) bool {
-	return c.HasStore() && c.chain.MayRead() && c.isColdStart(lives)
+func (rd *Reader) BeginsEpoch(lives []uint64) bool {
+	return rd.HasStore() && rd.history.chain.MayRead() && rd.history.isColdStart(lives)
 }
 
 // UnprovenEpoch returns the first counter of an epoch that a cold start began, until one of its links is settled. Otherwise it is 0.
-func (c *Catalog) UnprovenEpoch() uint64 {
-	epoch := c.chain.GetEpoch()
-	if c.chain.IsSettled(epoch.GetLink()) || !c.HasStore() || !c.chain.MayRead() || epoch.GetNumber() == c.Recovery().GetTakenEpoch() {
+func (hist *shardHistory) UnprovenEpoch() uint64 {
+	epoch := hist.chain.GetEpoch()
+	if hist.chain.IsSettled(epoch.GetLink()) || !hist.HasStore() || !hist.chain.MayRead() || epoch.GetNumber() == hist.Recovery().GetTakenEpoch() {
 		return 0
 	}
 	return epoch.GetFirstCounter()
 }
 
 // NoteLook says that a replica has had its first look in the epoch with this first counter.
-func (c *Catalog) NoteLook(epoch uint64) {
-	if epoch == c.chain.GetEpoch().GetFirstCounter() {
-		c.lookedIn = epoch
+func (hist *shardHistory) NoteLook(epoch uint64) {
+	if epoch == hist.chain.GetEpoch().GetFirstCounter() {
+		hist.lookedIn = epoch
 	}
 }
 
 // AwaitsLook reports whether the epoch is unproven, and has had none.
-func (c *Catalog) AwaitsLook() bool {
-	epoch := c.UnprovenEpoch()
-	return epoch != 0 && epoch != c.lookedIn
+func (rd *Reader) AwaitsLook() bool {
+	epoch := rd.history.UnprovenEpoch()
+	return epoch != 0 && epoch != rd.history.lookedIn
 }
 
 // SetMayBeStale says, before a read, whether this replica has yet to have its first look.
-func (c *Catalog) SetMayBeStale(may bool) { c.mayBeStale = may }
+func (c *Catalog) SetMayBeStale(may bool) { c.state.history.mayBeStale = may }
 
 // RefuseIfStale returns the refusal of a read of tables that comes before that look, or without a store lease. Otherwise it
 // returns nil. Nothing that applies an entry may call it.
-func (c *Catalog) RefuseIfStale() *wire.Outcome {
-	if !c.mayBeStale && c.noLease != "" {
-		return AwaitStoreLease(c.noLease)
+func (rd *Reader) RefuseIfStale() *wire.Outcome {
+	if !rd.history.mayBeStale && rd.history.noLease != "" {
+		return AwaitStoreLease(rd.history.noLease)
 	}
-	return c.RefuseBeforeFirstLook()
+	return rd.history.RefuseBeforeFirstLook()
 }
 
 // RefuseBeforeFirstLook is RefuseIfStale for settings and credentials. They need no store lease, since a worker must be able to
 // connect in order to renew it.
-func (c *Catalog) RefuseBeforeFirstLook() *wire.Outcome {
-	if !c.mayBeStale {
+func (hist *shardHistory) RefuseBeforeFirstLook() *wire.Outcome {
+	if !hist.mayBeStale {
 		return nil
 	}
 	return AwaitFirstLook()
@@ -79,14 +79,14 @@ func NeedsFirstLook(cmd *wire.Command) bool {
 
 // WithoutDisowning replaces a verdict that a shard which has lost its store cannot give. Its rival may have issued the token, and committed it.
 // Under the store lease it acknowledges nothing either, since its rival may lack the commit.
-func (c *Catalog) WithoutDisowning(reply wire.Reply) wire.Reply {
-	if !c.chain.HasLost() {
+func (rd *Reader) WithoutDisowning(reply wire.Reply) wire.Reply {
+	if !rd.history.chain.HasLost() {
 		return reply
 	}
 	kind := reply.Whole().GetVerdict().GetKind()
-	acknowledges := kind == tampv1.VerdictKind_VERDICT_KIND_ALREADY_COMMITTED && c.Level() >= wire.Level5 && c.chain.LeaseLength(c.Settings()) != 0
+	acknowledges := kind == tampv1.VerdictKind_VERDICT_KIND_ALREADY_COMMITTED && rd.Level() >= wire.Level5 && rd.history.chain.LeaseLength(rd.Settings()) != 0
 	if !acknowledges && kind != tampv1.VerdictKind_VERDICT_KIND_LATE && reply.Outcome.GetVerdict().GetReason() != neverIssued {
 		return reply
 	}
-	return verdictOutcome(tampv1.VerdictKind_VERDICT_KIND_TOO_OLD, 0, DescribePhase(c.shard, c.chainStatus())).Reply(reply.ID)
+	return verdictOutcome(tampv1.VerdictKind_VERDICT_KIND_TOO_OLD, 0, DescribePhase(rd.shard, rd.chainStatus())).Reply(reply.ID)
 }

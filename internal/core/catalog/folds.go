@@ -55,9 +55,9 @@ func setFolded(files []File, edition uint64) {
 }
 
 // noteFolded makes a fold count as a write for the guard of a replacement.
-func (c *Catalog) noteFolded(j *Job, output *Facts) {
+func (ap *applier) noteFolded(j *Job, output *Facts) {
 	if j.RewriteKind() == wire.RewriteKind_REWRITE_KIND_FOLD {
-		c.raiseVersion(j.Table)
+		ap.raiseVersion(j.Table)
 		output.Written = j.Table.state.Version
 	}
 }

@@ -26,7 +26,7 @@ func addOldRuns(t *testing.T, c *Catalog, positions string) *Catalog {
 
 func TestAFoldOfANewestWinsCellTakesAllItsRunsOrNone(t *testing.T) {
 	for positions, want := range map[string]bool{"1": false, "2": false, "1, 2": true} {
-		m := withOldRuns(t, positions).Merges()[0]
+		m := withOldRuns(t, positions).Reader().Merges()[0]
 		if got := slices.ContainsFunc(m.Islands(m.Runs())[0].Files, func(f table.FileOutline) bool { return f.Wanted }); got != want {
 			t.Errorf("a fold of the runs at %s wants files: %t", positions, got)
 		}
@@ -37,8 +37,8 @@ func TestAFoldEndsWithItsRule(t *testing.T) {
 	for rule, goesOn := range map[string]bool{`age_seconds: 9 before: 1000000001 transform: "x"`: true, `age_seconds: 5 transform: "y"`: false, ``: false} {
 		c := withOldRuns(t, "1, 2")
 		applyLines(t, c, `alter_table {table: "t" id: 64 revision: 1 downsampling {`+rule+`}}`)
-		if before := c.Table("t").Spec().GetDownsampling().GetBefore(); (len(c.Merges()) == 1) != goesOn || before != 1000000001 {
-			t.Errorf("after {%s} there are %d merges, and cells are folded before %d", rule, len(c.Merges()), before)
+		if before := c.Reader().Table("t").Spec().GetDownsampling().GetBefore(); (len(c.Reader().Merges()) == 1) != goesOn || before != 1000000001 {
+			t.Errorf("after {%s} there are %d merges, and cells are folded before %d", rule, len(c.Reader().Merges()), before)
 		}
 	}
 }
@@ -47,14 +47,14 @@ func TestAStepOfAnEarlierAgeMovesNothing(t *testing.T) {
 	c := withOldRuns(t, "1, 2")
 	for _, age := range []int64{4, 5} {
 		applyOne(c, &wire.Command{Op: &wire.Command_DownsamplingStep{DownsamplingStep: &wire.DownsamplingStep{Table: 64, AgeSeconds: age, Before: 1000000009}}})
-		if reason := reloaded(t, c).Table("t").state.Uncorrectable(Cell{Window: 1000000008}, nil); strings.Contains(reason, "could not overwrite") != (age == 5) {
+		if reason := reloaded(t, c).Reader().Table("t").state.Uncorrectable(Cell{Window: 1000000008}, nil); strings.Contains(reason, "could not overwrite") != (age == 5) {
 			t.Errorf("after a step of age %d, a correction gets %q", age, reason)
 		}
 	}
 }
 
 func TestAnEarlierProgramCannotExportFoldedRows(t *testing.T) {
-	image := withOldRuns(t, "1, 2").Table("t").Image()
+	image := withOldRuns(t, "1, 2").Reader().Table("t").Image()
 	for _, knows := range []bool{false, true} {
 		if _, err := listing.Judge(image, &tampv1.ListFilesRequest{Sequences: true, CopiesJoining: knows}); (err == nil) != knows {
 			t.Errorf("a program that copies the whole spec (%t) got %v", knows, err)
@@ -66,12 +66,12 @@ func TestALongerAgeReachesOnlyItsOwnCells(t *testing.T) {
 	const start = `start_rewrites {table: 64 starts {kind: REWRITE_KIND_FOLD window: 1000000000 positions: [1, 2]}}`
 	c := withOldRuns(t, "1, 2")
 	applyLines(t, c, `alter_table {table: "t" id: 64 revision: 1 downsampling {age_seconds: 9 before: 999999997 transform: "x"}}`)
-	if c = reloaded(t, c); len(c.Merges()) != 0 || c.Table("t").state.Uncorrectable(Cell{Window: 1000000000}, nil) == "" {
-		t.Fatalf("there are %d folds, and the cell must still count as one that may be folded", len(c.Merges()))
+	if c = reloaded(t, c); len(c.Reader().Merges()) != 0 || c.Reader().Table("t").state.Uncorrectable(Cell{Window: 1000000000}, nil) == "" {
+		t.Fatalf("there are %d folds, and the cell must still count as one that may be folded", len(c.Reader().Merges()))
 	}
 	for folds, before := range []string{"1000000000", "1000000001"} {
-		if applyLines(t, c, `downsampling_step {table: 64 age_seconds: 9 before: `+before+`}`, start); len(c.Merges()) != folds {
-			t.Errorf("before %s there are %d folds", before, len(c.Merges()))
+		if applyLines(t, c, `downsampling_step {table: 64 age_seconds: 9 before: `+before+`}`, start); len(c.Reader().Merges()) != folds {
+			t.Errorf("before %s there are %d folds", before, len(c.Reader().Merges()))
 		}
 	}
 }
@@ -81,7 +81,7 @@ func TestAnAgeMayReachBeyond1970(t *testing.T) {
 	applyLines(t, c, `create_table {spec {name: "t" format: "f"}}`,
 		`alter_table {table: "t" id: 64 downsampling {age_seconds: 5 before: -150 transform: "x"}}`,
 		`downsampling_step {table: 64 age_seconds: 5 left {}}`)
-	table := c.Table("t")
+	table := c.Reader().Table("t")
 	table.state.CachedSpec.WindowSeconds = 100
 	if !table.state.IsAged(Cell{Window: -300}) || table.state.IsAged(Cell{Window: -200}) {
 		t.Errorf("the rule is %v, and its last window %d", table.Spec().GetDownsampling(), table.state.LastFoldedWindow())

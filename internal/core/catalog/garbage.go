@@ -18,9 +18,9 @@ import (
 
 func init() {
 	register[*wire.Command_Collected]((*wire.Command).GetCollected, command[*wire.Collected]{
-		check: unchecked[*wire.Collected], tableID: (*wire.Collected).GetTable, apply: (*Catalog).collected,
-		needs: func(c *Catalog, req *wire.Collected) {
-			if t := c.table(TableID(req.GetTable())); t != nil {
+		check: unchecked[*wire.Collected], tableID: (*wire.Collected).GetTable, apply: (*applier).collected,
+		needs: func(la *lookahead, req *wire.Collected) {
+			if t := la.tables.table(TableID(req.GetTable())); t != nil {
 				t.state.Garbage.NeedsOfCollect(req.GetThrough())
 			}
 		},
@@ -28,14 +28,14 @@ func init() {
 }
 
 // indexGarbage enters a table in the catalog's indexes of garbage.
-func (c *Catalog) indexGarbage(t *Table) {
+func (ts *tableSet) indexGarbage(t *Table) {
 	if head, ok := t.state.GarbageHead(); ok {
-		c.dueGarbage.Set(head)
+		ts.dueGarbage.Set(head)
 	}
 	if t.state.Garbage.Holds() {
-		c.holding.Insert(t.state.TableID)
+		ts.holding.Insert(t.state.TableID)
 	} else {
-		c.holding.Delete(t.state.TableID)
+		ts.holding.Delete(t.state.TableID)
 	}
 }
 
@@ -51,8 +51,9 @@ type leavingRuns struct {
 	names                 []byte
 	garbage, garbageBytes uint64
 	holds                 []*wire.BackupHold
-	// The marks of all the files.
-	marks []byte
+	// The marks and the offsets of all the files.
+	marks   []byte
+	offsets runstore.OffsetsList
 	// If they are a job's inputs: the job, its tampv1.Job's InputsHash as this replica has it, and scratch.
 	job        *Job
 	inputsHash uint64
@@ -60,8 +61,8 @@ type leavingRuns struct {
 }
 
 // leaving's result lasts until it is next called.
-func (c *Catalog) leaving(packed string) *leavingRuns {
-	return c.leavingRuns.read(packed, c.backups.InForce(), nil)
+func (hs *holdSet) leaving(packed string) *leavingRuns {
+	return hs.leavingRuns.read(packed, hs.backups.InForce(), nil)
 }
 
 func (l *leavingRuns) read(packed string, holds []*wire.BackupHold, job *Job) *leavingRuns {
@@ -87,6 +88,7 @@ func (l *leavingRuns) see(f *File) {
 		l.path = l.job.Table.state.Names().AppendPath(l.path[:0], f.Origin, f.Name)
 		l.inputsHash += tampv1.HashPath(l.path)
 	}
+	l.offsets.Add(f)
 	if l.marks = runstore.AppendMark(l.marks, f); !table.InBackup(l.holds, f.Origin) {
 		l.names = garbage.AppendFile(l.names, f.Origin, f.Name)
 		l.garbage++
@@ -95,62 +97,62 @@ func (l *leavingRuns) see(f *File) {
 }
 
 // discard makes garbage of runs. They are deleted only once their successor's files are in the store.
-func (c *Catalog) discard(t *Table, runs *leavingRuns, by Successor) {
+func (ap *applier) discard(t *Table, runs *leavingRuns, by Successor) {
 	if runs.garbage < runs.Files {
-		if runs.Files > 1 && by.At.Position != 0 && c.Level() >= wire.Level5 {
-			c.discardInOrder(t, runs, by)
+		if runs.Files > 1 && by.At.Position != 0 && ap.Level() >= wire.Level5 {
+			ap.discardInOrder(t, runs, by)
 			return
 		}
-		c.keepForBackups(t, runs, by)
+		ap.keepForBackups(t, runs, by)
 	}
 	if runs.garbage > 0 {
-		c.addGarbage(t, runs.names, runs.garbage, runs.garbageBytes, by)
+		ap.addGarbage(t, runs.names, runs.garbage, runs.garbageBytes, by)
 	}
 }
 
 // dueBeforeMs returns the latest time of removal whose garbage is due. A change of the delay
 // also applies to garbage that is already waiting. A reader may list removed files until the entry that removes
 // them is applied, which can be MaxClockLeadMs after that entry's time.
-func (c *Catalog) dueBeforeMs() int64 {
-	return c.timeMs - MaxClockLeadMs - int64(c.deleteDelayMs())
+func (hs *holdSet) dueBeforeMs() int64 {
+	return hs.timeMs - MaxClockLeadMs - int64(hs.deleteDelayMs())
 }
 
 // addGarbage records the removal of some files, whose names garbage.AppendFile has packed.
-func (c *Catalog) addGarbage(t *Table, names []byte, files, bytes uint64, by Successor) {
-	c.touch(t)
-	c.buf = append(garbage.AppendHead(c.buf[:0], garbage.Record{RemovedMs: c.timeMs, Bytes: bytes, Stamp: c.lastCounter, By: by}), names...)
-	t.state.Garbage.Append(c.buf, files, bytes)
+func (ap *applier) addGarbage(t *Table, names []byte, files, bytes uint64, by Successor) {
+	ap.touch(t)
+	ap.buf = append(garbage.AppendHead(ap.buf[:0], garbage.Record{RemovedMs: ap.timeMs, Bytes: bytes, Stamp: ap.lastCounter, By: by}), names...)
+	t.state.Garbage.Append(ap.buf, files, bytes)
 	if t.state.Garbage.Last() == t.state.Garbage.Collected()+1 {
-		c.indexGarbage(t)
+		ap.tables.indexGarbage(t)
 	}
-	c.gauges.garbage += int64(files)
-	c.lastRemovalMs = c.timeMs
+	ap.gauges.garbage += int64(files)
+	ap.lastRemovalMs = ap.timeMs
 }
 
-func (c *Catalog) collected(req *wire.Collected) *wire.Outcome {
-	t := c.table(TableID(req.GetTable()))
-	if t == nil && !c.forgotten(TableID(req.GetTable())) {
+func (ap *applier) collected(req *wire.Collected) *wire.Outcome {
+	t := ap.tables.table(TableID(req.GetTable()))
+	if t == nil && !ap.tables.forgotten(TableID(req.GetTable())) {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table with id %d", req.GetTable())
 	}
-	if t == nil || req.GetIncarnation() != c.Incarnation() {
+	if t == nil || req.GetIncarnation() != ap.Incarnation() {
 		return &wire.Outcome{}
 	}
-	c.touch(t)
+	ap.touch(t)
 	if head, ok := t.state.GarbageHead(); ok {
-		c.dueGarbage.Delete(head)
-		c.blockedGarbage.Delete(head)
+		ap.tables.dueGarbage.Delete(head)
+		ap.tables.blockedGarbage.Delete(head)
 	}
 	before := t.state.Garbage.Totals()
-	req = &wire.Collected{Through: min(req.GetThrough(), c.deletableThrough(t)), Hold: req.GetHold(), Freed: req.GetFreed(), Mended: req.GetMended()}
+	req = &wire.Collected{Through: min(req.GetThrough(), ap.history.deletableThrough(t)), Hold: req.GetHold(), Freed: req.GetFreed(), Mended: req.GetMended()}
 	t.state.Garbage.Collect(req, func(r garbage.Record) {
-		c.forgetPacked(t, r)
+		ap.forgetPacked(t, r)
 		if t.state.ImportedRuns > 0 && !t.state.Borrowed {
-			c.keepUnneeded(t, r)
+			ap.tables.keepUnneeded(t, r)
 		}
 	})
-	c.gauges.garbage += int64(t.state.Garbage.Totals().Files - before.Files)
-	c.gauges.held += int64(t.state.Garbage.Totals().HeldFiles - before.HeldFiles)
-	c.indexGarbage(t)
-	c.noteIfSpent(t)
+	ap.gauges.garbage += int64(t.state.Garbage.Totals().Files - before.Files)
+	ap.gauges.held += int64(t.state.Garbage.Totals().HeldFiles - before.HeldFiles)
+	ap.tables.indexGarbage(t)
+	ap.noteIfSpent(t)
 	return &wire.Outcome{}
 }

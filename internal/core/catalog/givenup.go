@@ -40,22 +40,22 @@ func Lent(register *wire.Backups) []*wire.BackupHold {
 
 // HoldLent is for a state that a takeover has loaded. It holds its live files for each of these backups of which it has no tag.
 // The register marks them all as exported, and lists as missing those that it had not completed.
-func (c *Catalog) HoldLent(lent []*wire.BackupHold, shards int) {
-	b := c.backups.Change()
+func (off *Offline) HoldLent(lent []*wire.BackupHold, shards int) {
+	b := off.holds.backups.Change()
 	for _, of := range lent {
 		if !hasTag(b, of) {
-			c.addHold(&wire.BackupHold{Cluster: of.Cluster, Id: of.Id, Request: of.Request, Epoch: of.Epoch, At: &wire.TagLink{}, Settled: true})
-			c.takeHolds(b.Last)
+			off.holds.addHold(&wire.BackupHold{Cluster: of.Cluster, Id: of.Id, Request: of.Request, Epoch: of.Epoch, At: &wire.TagLink{}, Settled: true})
+			off.applier.takeHolds(b.Last)
 		}
 		b.LastId = max(b.LastId, of.Id)
 	}
 	for _, h := range b.Holds {
-		if c.shard != BackupShard || !hasTag(&wire.Backups{Holds: lent}, h) {
+		if off.shard != BackupShard || !hasTag(&wire.Backups{Holds: lent}, h) {
 			continue
 		}
 		for h.State == wire.BackupState_BACKUP_STATE_RUNNING && len(h.Parts) < shards {
 			h.Parts = append(h.Parts, &wire.TagLink{})
 		}
-		h.State, h.Uses = wire.BackupState_BACKUP_STATE_COMPLETE, c.withExports(h.Uses, &tampv1.BackupUses{Exported: true})
+		h.State, h.Uses = wire.BackupState_BACKUP_STATE_COMPLETE, off.applier.withExports(h.Uses, &tampv1.BackupUses{Exported: true})
 	}
 }

@@ -18,12 +18,12 @@ import (
 
 // judgeReadVersion returns nil unless an ingest is guarded and may not commit. A table's guarded version never falls,
 // so a copy of a result that was refused is refused too.
-func (c *Catalog) judgeReadVersion(t *Table, req *wire.Result) *wire.Outcome {
+func (ap *applier) judgeReadVersion(t *Table, req *wire.Result) *wire.Outcome {
 	if !isGuarded(req) {
 		return nil
 	}
 	switch read := Version(req.Rare.GetReadVersion()); {
-	case c.Level() < wire.Level5:
+	case ap.Level() < wire.Level5:
 		return invalid("the table's shard has yet to reach level 5, which read_version needs")
 	case read == math.MaxUint64: // The writer has read nothing.
 	case read > t.state.Version:
@@ -37,17 +37,17 @@ func (c *Catalog) judgeReadVersion(t *Table, req *wire.Result) *wire.Outcome {
 func isGuarded(req *wire.Result) bool { return req.Rare != nil && req.Rare.ReadVersion != nil }
 
 // noteGuarded follows an ingest's changes to its table.
-func (c *Catalog) noteGuarded(t *Table, req *wire.Result) {
+func (ap *applier) noteGuarded(t *Table, req *wire.Result) {
 	if isGuarded(req) && req.Runs != "" {
 		t.state.GuardedVersion = t.state.Version
 	} else if req.Rare.GetReplace() != nil {
-		c.noteRemovedRows(t)
+		ap.noteRemovedRows(t)
 	}
 }
 
 // noteRemovedRows follows a change that may have taken rows from a table. What engines have read of it is then stale.
-func (c *Catalog) noteRemovedRows(t *Table) {
-	if t.state.Spec.GetIceberg() != nil && t.changedIn == c.entries && c.Level() >= wire.Level5 {
+func (ap *applier) noteRemovedRows(t *Table) {
+	if t.state.Spec.GetIceberg() != nil && t.changedIn == ap.entries && ap.Level() >= wire.Level5 {
 		t.state.GuardedVersion = t.state.Version
 	}
 }
@@ -55,10 +55,10 @@ func (c *Catalog) noteRemovedRows(t *Table) {
 // noteStrictAppends comes before a table takes a new spec. If engines' appends are guarded only from now on, every earlier read is stale.
 // Suppose that an upsert reads version 5, and a blind append adds its key at version 6. That was a plain ingest, so nothing else would stop the upsert.
 // A blind append that is still under way could do the same later, so the table's ingests end. The revision stops tokens that a client has yet to spend.
-func (c *Catalog) noteStrictAppends(t *Table, next *tampv1.TableSpec) {
+func (ap *applier) noteStrictAppends(t *Table, next *tampv1.TableSpec) {
 	isStrict := func(spec *tampv1.TableSpec) bool { return spec.GetIceberg() != nil && !rules.AppendsBlindly(spec) }
-	if !isStrict(t.state.Spec) && isStrict(next) && c.Level() >= wire.Level5 {
-		c.closeIngests(t)
+	if !isStrict(t.state.Spec) && isStrict(next) && ap.Level() >= wire.Level5 {
+		ap.closeIngests(t)
 		t.state.GuardedVersion, t.state.OptionsRevision = t.state.Version, t.state.Revision
 	}
 }

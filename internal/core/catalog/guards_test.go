@@ -42,7 +42,7 @@ func TestOneOfTwoImportsAtOnceDoesNotLiftTheOthersGuard(t *testing.T) {
 			`import {table: "t" id: 64 runs {old(a)}}`,
 			`import {table: "t" id: 64 name: "first" runs {old(b)} more: true}`,
 			`import {table: "t" id: 64 `+second+`}`)
-		info := c.Table("t").Info()
+		info := c.Reader().Table("t").Info()
 		if outcome.GetRefusal().GetCode() != want.code || info.GetImportName() != want.unfinished || info.GetImporting() != (want.unfinished != "") {
 			t.Errorf("{%s} got %v, and left %v", second, outcome.GetRefusal(), info)
 		}
@@ -53,12 +53,12 @@ func TestAnImportThatBeganAtLevel1EndsOnlyByATakeOver(t *testing.T) {
 	c := upgraded(t, nil, entryOf(t, `create_table {spec {name: "t" format: "f"}}`, `import {table: "t" id: 64 runs {old(a)} more: true}`))
 	for _, other := range []string{`runs {old(a)} runs {old(b)}`, `name: "n" runs {old(b)}`, `runs {old(b)} more: true`, ``} {
 		outcome := applyLines(t, c, `import {table: "t" id: 64 `+other+`}`)
-		if info := c.Table("t").Info(); outcome.GetRefusal() == nil || !info.GetImporting() || info.GetRuns() != 1 {
+		if info := c.Reader().Table("t").Info(); outcome.GetRefusal() == nil || !info.GetImporting() || info.GetRuns() != 1 {
 			t.Errorf("{%s} got %v, and left %v", other, outcome, info)
 		}
 	}
 	applyLines(t, c, `import {table: "t" id: 64 take_over_version: 1}`, `import {table: "t" id: 64 runs {old(a)} runs {old(b)}}`)
-	if info := c.Table("t").Info(); info.GetImporting() || info.GetRuns() != 2 {
+	if info := c.Reader().Table("t").Info(); info.GetImporting() || info.GetRuns() != 2 {
 		t.Errorf("giving it up and repeating it left %v", info)
 	}
 }
@@ -86,8 +86,8 @@ func (s *firedSignal) Fire() { s.fired = true }
 func TestAVersionWithNoNewRowsWakesFollowers(t *testing.T) {
 	c, signal := New(0, 1, nil), &firedSignal{}
 	applyLines(t, c, `create_table {spec {name: "t" format: "f"}}`, `begin_ingest {table: "t"}`)
-	tbl := c.Table("t")
-	c.Follow(tbl, table.Cursor{})
+	tbl := c.Reader().Table("t")
+	c.Reader().Follow(tbl, table.Cursor{})
 	tbl.Signal(signal)
 	outcome := applyLines(t, c, `commit {#1 producer: "p" sequence: 1}`)
 	if outcome.GetVerdict().GetVersion() != 1 || !signal.fired {

@@ -101,34 +101,34 @@ func ParseCursor(text string) (c table.Cursor, err error) {
 	return c, nil
 }
 
-func (c *Catalog) cursorOf(t *Table) table.Cursor {
-	cursor, h := table.Cursor{Incarnation: c.Incarnation(), Table: t.state.TableID, Version: t.state.Version}, t.history
+func (ts *tableSet) cursorOf(t *Table) table.Cursor {
+	cursor, h := table.Cursor{Incarnation: ts.Incarnation(), Table: t.state.TableID, Version: t.state.Version}, t.history
 	if h.hashed != t.state.Spec {
 		h.hashed, h.columns = t.state.Spec, table.Mix(xxhash.Sum64String(t.state.Spec.GetFormatOptions()), xxhash.Sum64String(t.state.Spec.GetSchema()))
 	}
-	if c.Level() >= wire.Level4 && t.state.Spec.GetFormatOptions() != "" {
+	if ts.Level() >= wire.Level4 && t.state.Spec.GetFormatOptions() != "" {
 		cursor.Columns = h.columns
 	}
 	return cursor
 }
 
 // Follow returns the update from a cursor to the present, and keeps the table's history from now on.
-func (c *Catalog) Follow(t *Table, since table.Cursor) table.Update {
-	return c.FollowFor(t, since, &tampv1.ListFilesRequest{})
+func (rd *Reader) Follow(t *Table, since table.Cursor) table.Update {
+	return rd.tables.FollowFor(t, since, &tampv1.ListFilesRequest{})
 }
 
 // FollowFor is Follow for an update that is good only for listings with a filter.
-func (c *Catalog) FollowFor(t *Table, since table.Cursor, filter *tampv1.ListFilesRequest) table.Update {
+func (ts *tableSet) FollowFor(t *Table, since table.Cursor, filter *tampv1.ListFilesRequest) table.Update {
 	if t.history == nil {
 		t.history = &history{after: t.state.Version}
-		c.followed.tables = append(c.followed.tables, t)
+		ts.followed.tables = append(ts.followed.tables, t)
 	}
 	h := t.history
 	h.asked = true
-	u := table.Update{Image: t.ImageFor(filter), Cursor: c.cursorOf(t)}
+	u := table.Update{Image: t.ImageFor(filter), Cursor: ts.cursorOf(t)}
 	// With other columns, a filter may choose other files of those that stayed.
 	choosesAlike := since.Columns == u.Cursor.Columns || filter.GetFilter() == nil && filter.GetWhere() == ""
-	u.ChangesOnly = choosesAlike && since.Incarnation == c.Incarnation() && since.Table == t.state.TableID && h.after <= since.Version && since.Version <= t.state.Version
+	u.ChangesOnly = choosesAlike && since.Incarnation == ts.Incarnation() && since.Table == t.state.TableID && h.after <= since.Version && since.Version <= t.state.Version
 	if u.ChangesOnly {
 		first, _ := slices.BinarySearchFunc(h.changes, since.Version+1, func(c table.ChangedSpan, version Version) int { return cmp.Compare(c.Version, version) })
 		u.Changes = h.changes[first:]

@@ -33,16 +33,16 @@ func addCount[K comparable](counts map[K]int, key K, n int) {
 }
 
 // ClientLeases returns how many ingests and pins are open: in all, of one table, and of one credential.
-func (c *Catalog) ClientLeases(table TableID, owner uint64) (all, ofTable, ofOwner int) {
-	h := &c.leases.holders
+func (rd *Reader) ClientLeases(table TableID, owner uint64) (all, ofTable, ofOwner int) {
+	h := &rd.leases.open.holders
 	return h.total, h.byTable[table], h.byOwner[owner]
 }
 
 // endUploads ends every attempt, ingest and block, and discards the outputs that wait for a swap.
-func (c *Catalog) endUploads() {
-	c.discardStaged(c.Merges())
-	c.closeAllBlocks()
-	for _, l := range c.leasesWhere(func(l *lease) bool { return l.kind != wire.LeaseKind_LEASE_KIND_PIN }) {
-		c.abandon(l, &tampv1.ReleaseRequest{Cause: tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK})
+func (ap *applier) endUploads() {
+	ap.discardStaged(ap.jobs.Merges())
+	ap.closeAllBlocks()
+	for _, l := range ap.leases.leasesWhere(func(l *lease) bool { return l.kind != wire.LeaseKind_LEASE_KIND_PIN }) {
+		ap.abandon(l, &tampv1.ReleaseRequest{Cause: tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK})
 	}
 }

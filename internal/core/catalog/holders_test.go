@@ -23,11 +23,11 @@ func TestAResultForTheOldStoreDoesNotCommit(t *testing.T) {
 			t.Fatalf("before the link %s, it gave %v", link, lease)
 		}
 		step := func(step *wire.ChainStep) {
-			step.Tenure = c.Chain().GetTenure()
+			step.Tenure = c.Reader().Chain().GetTenure()
 			apply(&wire.Command{Op: &wire.Command_Chain{Chain: step}})
 		}
 		step(&wire.ChainStep{Step: &wire.ChainStep_Cut{Cut: &wire.Cut{Name: link}}})
-		step(&wire.ChainStep{Step: &wire.ChainStep_Settled{Settled: &wire.Settled{Name: link, Count: c.Chain().GetNamed()}}})
+		step(&wire.ChainStep{Step: &wire.ChainStep_Settled{Settled: &wire.Settled{Name: link, Count: c.Reader().Chain().GetNamed()}}})
 	}
 	after := apply(begin).GetLease()
 	for lease, want := range map[*tampv1.Lease]tampv1.VerdictKind{before: tampv1.VerdictKind_VERDICT_KIND_LATE, after: tampv1.VerdictKind_VERDICT_KIND_COMMITTED} {

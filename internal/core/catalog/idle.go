@@ -21,8 +21,8 @@ import (
 const maxProducersOfASleeper = 1024
 
 // table returns a table, dropped or not, or nil.
-func (c *Catalog) table(id TableID) *Table {
-	t := c.wakeBriefly(id)
+func (ts *tableSet) table(id TableID) *Table {
+	t := ts.wakeBriefly(id)
 	if t != nil {
 		t.used = true
 	}
@@ -30,65 +30,65 @@ func (c *Catalog) table(id TableID) *Table {
 }
 
 // wakeBriefly is table, except that it does not keep the next sweep from putting the table to sleep.
-func (c *Catalog) wakeBriefly(id TableID) *Table {
-	t := c.peek(id)
+func (ts *tableSet) wakeBriefly(id TableID) *Table {
+	t := ts.peek(id)
 	if t != nil && t.asleep {
-		c.wake(t)
+		ts.wake(t)
 	}
 	return t
 }
 
 // peek is table for a reader of many. It leaves a sleeper asleep, and gives a copy that must not be changed or kept.
-func (c *Catalog) peek(id TableID) *Table {
-	if t := c.tables.Get(id); t != nil {
+func (ts *tableSet) peek(id TableID) *Table {
+	if t := ts.awake.Get(id); t != nil {
 		return t
 	}
-	return c.copyOfSleeper(id)
+	return ts.copyOfSleeper(id)
 }
 
-func (c *Catalog) hasTable(id TableID) bool {
-	return c.tables.Get(id) != nil || c.shelves.header(id) != ""
+func (ts *tableSet) hasTable(id TableID) bool {
+	return ts.awake.Get(id) != nil || ts.shelves.header(id) != ""
 }
 
-func (c *Catalog) copyOfSleeper(id TableID) *Table {
-	packed := c.shelves.header(id)
+func (ts *tableSet) copyOfSleeper(id TableID) *Table {
+	packed := ts.shelves.header(id)
 	if packed == "" {
 		return nil
 	}
-	return c.unpackSleeper(packed)
+	return ts.unpackSleeper(packed)
 }
 
-func (c *Catalog) unpackSleeper(packed string) *Table {
+func (ts *tableSet) unpackSleeper(packed string) *Table {
 	h := unpackHeader(packed)
 	t := &Table{asleep: true, shelved: true}
-	t.state.Load(h, c.common())
-	t.state.RunList = runstore.OpenList(c.pager, t.state.LoadStored(h))
+	t.state.Load(h, ts.common())
+	t.state.RunList = runstore.OpenList(ts.pager, t.state.LoadStored(h))
 	return t
 }
 
-func (c *Catalog) wake(t *Table) {
-	c.tables.Set(t.state.TableID, t)
-	c.tablesInOrder.Set(t.state.TableID, t)
-	c.sleepers.count(t, -1)
-	t.asleep, t.digested, t.ranked = false, c.digestOf(t), rankOf(t)
+func (ts *tableSet) wake(t *Table) {
+	ts.awake.Set(t.state.TableID, t)
+	ts.awakeInOrder.Set(t.state.TableID, t)
+	ts.sleepers.count(t, -1)
+	t.asleep, t.digested, t.ranked = false, ts.digestOf(t), rankOf(t)
 }
 
 // maySleep reports whether a table's header says all there is to it, and nothing points to it.
-func (c *Catalog) maySleep(t *Table) bool {
-	busy := len(t.jobList)+len(t.merges)+c.leases.holders.byTable[t.state.TableID] > 0 || t.history != nil || t.Tidying()
-	return !busy && t.state.RunList.Saved() && t.state.QueuesSaved() && t.state.ProducerMap.Len() <= maxProducersOfASleeper && !c.observer.Uses(t)
+func (lb *leaseBook) maySleep(t *Table) bool {
+	busy := len(t.jobList)+len(t.merges)+lb.open.holders.byTable[t.state.TableID] > 0 || t.history != nil || t.Tidying()
+	return !busy && t.state.RunList.Saved() && t.state.QueuesSaved() && t.state.ProducerMap.Len() <= maxProducersOfASleeper && !lb.observer.Uses(t)
 }
 
-func (c *Catalog) sleep(t *Table) {
+func (ts *tableSet) sleep(t *Table) {
 	t.undigested = true // Damage must show in the digest before the header's hash vouches for it.
-	c.visit(t)
+	ts.visit(t)
 	if !t.shelved {
-		c.shelves.set(t.state.TableID, packHeader(t.state.StoredHeader()), t.Restless())
+		ts.shelves.set(t.state.TableID, packHeader(t.state.StoredHeader()), t.Restless())
 	}
-	c.tables.Delete(t.state.TableID)
-	c.tablesInOrder.Delete(t.state.TableID)
-	c.images.Delete(t.state.TableID)
-	c.sleepers.count(t, 1)
+	ts.awake.Delete(t.state.TableID)
+	ts.awakeInOrder.Delete(t.state.TableID)
+	ts.images.Delete(t.state.TableID)
+	ts.sleepers.count(t, 1)
 	// A stray pointer to the table, as in a B-tree's spare room, must not keep a view of the disk.
 	t.asleep, t.image = true, nil
 }
@@ -119,10 +119,10 @@ func unpackHeader(packed string) *wire.TableHeader {
 }
 
 // TablesAfter yields the tables with higher ids, dropped ones too, by rising id. They are only for reading, at once.
-func (c *Catalog) TablesAfter(id TableID) func(yield func(*Table) bool) {
+func (ts *tableSet) TablesAfter(id TableID) func(yield func(*Table) bool) {
 	return func(yield func(*Table) bool) {
-		for id := range idsAfter(id, &c.tablesInOrder, &c.shelves, (*shelf).all) {
-			if !yield(c.peek(id)) {
+		for id := range idsAfter(id, &ts.awakeInOrder, &ts.shelves, (*shelf).all) {
+			if !yield(ts.peek(id)) {
 				return
 			}
 		}
@@ -148,29 +148,29 @@ func idsAfter[T any](id TableID, awake *btree.Map[TableID, T], s *shelves, among
 }
 
 // tablesOf is TablesAfter for those in an index.
-func (c *Catalog) tablesOf(ids *btree.Set[TableID], after TableID) func(yield func(*Table) bool) {
+func (la *lookahead) tablesOf(ids *btree.Set[TableID], after TableID) func(yield func(*Table) bool) {
 	return func(yield func(*Table) bool) {
-		ids.Ascend(after+1, func(id TableID) bool { return yield(c.peek(id)) })
+		ids.Ascend(after+1, func(id TableID) bool { return yield(la.tables.peek(id)) })
 	}
 }
 
 // changeEachTable wakes only one sleeper at a time.
-func (c *Catalog) changeEachTable(change func(*Table)) {
-	for t := range c.TablesAfter(0) {
+func (ap *applier) changeEachTable(change func(*Table)) {
+	for t := range ap.tables.TablesAfter(0) {
 		slept := t.asleep
 		if slept {
-			c.wake(t)
+			ap.tables.wake(t)
 		}
-		c.touch(t)
-		if change(t); slept && c.maySleep(t) {
-			c.sleep(t)
+		ap.touch(t)
+		if change(t); slept && ap.leases.maySleep(t) {
+			ap.tables.sleep(t)
 		}
 	}
 }
 
 // AwakeTables yields, by rising id, the tables that DescribeSleepers leaves out.
-func (c *Catalog) AwakeTables(yield func(*Table) bool) {
-	c.tablesInOrder.Scan(func(_ TableID, t *Table) bool { return yield(t) })
+func (ts *tableSet) AwakeTables(yield func(*Table) bool) {
+	ts.awakeInOrder.Scan(func(_ TableID, t *Table) bool { return yield(t) })
 }
 
 // sleepers sums the tables that are asleep.
@@ -196,8 +196,8 @@ func (s *sleepers) count(t *Table, n int64) {
 }
 
 // DescribeSleepers returns the sizes, pauses and backlog of the tables that are asleep. None of them has a job, or is ready for one.
-func (c *Catalog) DescribeSleepers() *tampv1.ShardStatus {
-	s := &c.sleepers
+func (rd *Reader) DescribeSleepers() *tampv1.ShardStatus {
+	s := &rd.tables.sleepers
 	return &tampv1.ShardStatus{
 		MergingPausedTables: s.mergingPaused, DeletingPausedTables: s.deletingPaused, PausedDroppedTables: s.droppedAndPaused, RestingBacklogRuns: s.backlog,
 		Bytes: s.bytes, OverlaidRows: s.overlaidRows, GarbageBytes: s.garbageBytes, BackupBytes: s.backupBytes,

@@ -28,8 +28,8 @@ func (t *Table) ImageFor(filter *tampv1.ListFilesRequest) *table.Image {
 }
 
 // LiveSizes yields the path and the size of every file of every table. The catalog may not be a replica's.
-func (c *Catalog) LiveSizes(yield func(string, uint64) bool) {
-	for t := range c.TablesAfter(0) {
+func (rd *Reader) LiveSizes(yield func(string, uint64) bool) {
+	for t := range rd.tables.TablesAfter(0) {
 		for path, bytes := range t.Image().LiveSizes {
 			if !yield(path, bytes) {
 				return

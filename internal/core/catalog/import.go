@@ -24,9 +24,9 @@ const CheckAgain = "since this one was checked: check it again"
 
 func init() {
 	register[*wire.Command_Import]((*wire.Command).GetImport, command[*tampv1.ImportRequest]{
-		gate:  (*Catalog).RefuseWrite,
+		gate:  (*shardState).RefuseWrite,
 		check: rules.CheckImport, table: (*tampv1.ImportRequest).GetTable, grows: true,
-		needs: (*Catalog).needsOfJudgedImport, apply: (*Catalog).importRuns,
+		needs: (*lookahead).needsOfJudgedImport, apply: (*applier).importRuns,
 		level: func(req *tampv1.ImportRequest) uint32 {
 			if len(req.GetDeclare()) > 0 || rules.SplitKey(req.GetRuns()...) != nil {
 				return wire.Level5
@@ -37,30 +37,30 @@ func init() {
 }
 
 // JudgeImport returns the refusal that an import would get, or else which of its runs are present.
-func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
-	if refusal := c.refuseOutdated(req); refusal != nil {
+func (ss *shardState) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
+	if refusal := ss.refuseOutdated(req); refusal != nil {
 		return refusal
 	}
 	if req.GetUndo() {
-		return c.judgeUndo(req)
+		return ss.tables.judgeUndo(req)
 	}
-	if len(req.GetRuns()) > 0 && c.Fenced() {
+	if len(req.GetRuns()) > 0 && ss.Fenced() {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, fencedReason)
 	}
 	outcome := &wire.Outcome{Present: make([]bool, len(req.GetRuns()))}
-	t := c.Table(req.GetTable())
+	t := ss.tables.Table(req.GetTable())
 	switch {
 	case req.GetId() == 0 && req.GetDryRun():
 		t = &Table{}
 	case t == nil || t.state.TableID != TableID(req.GetId()):
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table %q with id %d", req.GetTable(), req.GetId())
 	default:
-		if refusal := cmp.Or(t.judgeImportDuringRestore(req), c.judgeSequences(t, req.GetSequences())); refusal != nil {
+		if refusal := cmp.Or(t.judgeImportDuringRestore(req), ss.judgeSequences(t, req.GetSequences())); refusal != nil {
 			return refusal
 		}
 		outcome.Table = t.Info()
 		if req.GetDryRun() {
-			outcome.Table.ImportedRuns, outcome.Table.Borrowed = t.state.ImportedRuns, t.state.Borrowed || t.state.ImportedRuns > 0 && c.mayHaveBorrowed(t)
+			outcome.Table.ImportedRuns, outcome.Table.Borrowed = t.state.ImportedRuns, t.state.Borrowed || t.state.ImportedRuns > 0 && ss.holds.mayHaveBorrowed(t)
 		}
 	}
 	joining, borrows := t.state.JoiningAfterImport(req), rules.Borrows(req)
@@ -68,34 +68,34 @@ func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
 		return refusal
 	}
 	for i, run := range req.GetRuns() {
-		if err := rules.CheckOutsideRoot(c.Settings().GetRoot(), run); err != nil {
+		if err := rules.CheckOutsideRoot(ss.Settings().GetRoot(), run); err != nil {
 			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, "%v", err)
 		}
-		if err := rules.SplitKey(run); err != nil && (c.Level() < wire.Level5 || t.state.Spec != nil && t.NewestWins()) {
+		if err := rules.SplitKey(run); err != nil && (ss.Level() < wire.Level5 || t.state.Spec != nil && t.NewestWins()) {
 			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, "%v, unless the table is append only and the cluster is at level 5", err)
 		}
-		if refusal := c.refusePackedImport(t, run, borrows); refusal != nil {
+		if refusal := ss.refusePackedImport(t, run, borrows); refusal != nil {
 			return refusal
 		}
-		shared := c.withoutTries(t.state.TableID, run)
+		shared := ss.withoutTries(t.state.TableID, run)
 		for j, f := range run.GetFiles() {
-			e, ok := c.ledger.get(f.GetPath())
+			e, ok := ss.tables.ledger.get(f.GetPath())
 			if !ok && shared != run {
-				e, ok = c.ledger.get(shared.GetFiles()[j].GetPath())
+				e, ok = ss.tables.ledger.get(shared.GetFiles()[j].GetPath())
 			}
-			if !ok || outcome.Present[i] || req.GetDryRun() && c.onlyReserves(e) {
+			if !ok || outcome.Present[i] || req.GetDryRun() && ss.tables.onlyReserves(e) {
 				continue
 			}
 			if e.table != t.state.TableID {
-				return c.importedElsewhere(f.GetPath(), e.table)
+				return ss.tables.importedElsewhere(f.GetPath(), e.table)
 			}
-			outcome.Present[i] = e == c.entryOf(t, shared)
+			outcome.Present[i] = e == ss.entryOf(t, shared)
 			if !outcome.Present[i] {
 				return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_EXISTS,
 					"%q was already imported into this table, with other details or in another run, and a path is imported only once", f.GetPath())
 			}
 		}
-		closed := c.closedCell(t, rules.CellOf(run), entrance{imported: run, dryRun: req.GetDryRun()})
+		closed := ss.closedCell(t, rules.CellOf(run), entrance{imported: run, dryRun: req.GetDryRun()})
 		if reason := cmp.Or(closed, unjoinedWindows(joining, run)); reason != "" && !outcome.Present[i] {
 			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%s", reason)
 		}
@@ -115,17 +115,17 @@ func (c *Catalog) JudgeImport(req *tampv1.ImportRequest) *wire.Outcome {
 				"table %q has been written to, and imported rows would hide those writes: import into a new table", req.GetTable())
 		}
 	}
-	if refusal := c.judgeImportName(t, req, outcome.Present); refusal != nil {
+	if refusal := ss.judgeImportName(t, req, outcome.Present); refusal != nil {
 		return refusal
 	}
 	return outcome
 }
 
 // refuseOutdated refuses a request whose caller has looked at another history of the table, or at another store.
-func (c *Catalog) refuseOutdated(req *tampv1.ImportRequest) *wire.Outcome {
-	switch store := c.Settings().GetStore().GetEndpoint(); {
-	case !req.GetDryRun() && c.Level() < wire.Level4:
-	case req.GetIncarnation() != 0 && req.GetIncarnation() != c.Incarnation():
+func (ss *shardState) refuseOutdated(req *tampv1.ImportRequest) *wire.Outcome {
+	switch store := ss.Settings().GetStore().GetEndpoint(); {
+	case !req.GetDryRun() && ss.Level() < wire.Level4:
+	case req.GetIncarnation() != 0 && req.GetIncarnation() != ss.Incarnation():
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
 			"the cluster was restored, overridden or taken over during the import into table %q, and may have lost part of it: repeat it from its start", req.GetTable())
 	case len(req.GetRuns()) > 0 && req.GetCheckedStore() != "" && req.GetCheckedStore() != store:
@@ -139,16 +139,16 @@ func madeByTamp(run *tampv1.Run) bool {
 }
 
 // importsBeforeIngest is as in a wire.Ingest.
-func (c *Catalog) importsBeforeIngest(t *Table) uint64 {
-	if c.Level() < wire.Level4 {
+func (hist *shardHistory) importsBeforeIngest(t *Table) uint64 {
+	if hist.Level() < wire.Level4 {
 		return 0
 	}
 	return t.state.ImportedRuns
 }
 
 // Releasable yields the unneeded objects that a table has now, until one may be another cluster's. The release of a later part would cover that.
-func (c *Catalog) Releasable(t *Table, partBytes int) iter.Seq[*tampv1.Unneeded] {
-	image, inDoubt := t.Image(), t.state.Borrowed || c.mayHaveBorrowed(t)
+func (rd *Reader) Releasable(t *Table, partBytes int) iter.Seq[*tampv1.Unneeded] {
+	image, inDoubt := t.Image(), t.state.Borrowed || rd.holds.mayHaveBorrowed(t)
 	return func(yield func(*tampv1.Unneeded) bool) {
 		for part := range image.Unneeded(partBytes) {
 			if inDoubt && slices.ContainsFunc(part.Paths, rules.NamedByTamp) || !yield(part) {
@@ -159,16 +159,16 @@ func (c *Catalog) Releasable(t *Table, partBytes int) iter.Seq[*tampv1.Unneeded]
 }
 
 // mayHaveBorrowed reports whether a table may have imported another cluster's files with nothing to say so.
-func (c *Catalog) mayHaveBorrowed(t *Table) bool {
-	return !t.state.BorrowingKnown && c.Backups().GetLast() >= OldHoldsFrom
+func (hs *holdSet) mayHaveBorrowed(t *Table) bool {
+	return !t.state.BorrowingKnown && hs.Backups().GetLast() >= OldHoldsFrom
 }
 
 // needsOfJudgedImport adds what overwritesFolded reads.
-func (c *Catalog) needsOfJudgedImport(req *tampv1.ImportRequest) {
-	c.needsOfImport(req)
-	if t := c.Table(req.GetTable()); t != nil && t.state.Spec.GetDownsampling() != nil && t.NewestWins() {
+func (la *lookahead) needsOfJudgedImport(req *tampv1.ImportRequest) {
+	la.needsOfImport(req)
+	if t := la.tables.Table(req.GetTable()); t != nil && t.state.Spec.GetDownsampling() != nil && t.NewestWins() {
 		for _, run := range req.GetRuns() {
-			c.pager.Try(func() { t.state.RunList.Touch(t.beforeImport(rules.CellOf(run))) })
+			la.pager.Try(func() { t.state.RunList.Touch(t.beforeImport(rules.CellOf(run))) })
 		}
 	}
 }
@@ -196,7 +196,7 @@ func (t *Table) judgeImportDuringRestore(req *tampv1.ImportRequest) *wire.Outcom
 }
 
 // judgeImportName keeps imports apart, so that the end of one never passes off a part of another as all of it.
-func (c *Catalog) judgeImportName(t *Table, req *tampv1.ImportRequest, present []bool) *wire.Outcome {
+func (ss *shardState) judgeImportName(t *Table, req *tampv1.ImportRequest, present []bool) *wire.Outcome {
 	adds := slices.Contains(present, false) || slices.ContainsFunc(req.GetSequences(), func(s *tampv1.Sequence) bool {
 		return t.state.ProducerMap == nil || s.GetLast() > t.Sequence(s.GetProducer())
 	})
@@ -214,71 +214,71 @@ func (c *Catalog) judgeImportName(t *Table, req *tampv1.ImportRequest, present [
 	return nil
 }
 
-func (c *Catalog) entryOf(t *Table, run *tampv1.Run) ledgerEntry {
+func (ss *shardState) entryOf(t *Table, run *tampv1.Run) ledgerEntry {
 	return ledgerEntry{t.state.TableID, xxhash.Sum64String(rules.PackImported(run))}
 }
 
 // importRuns neither pauses nor blocks a table unless it adds something, so a delayed retry undoes no resume.
-func (c *Catalog) importRuns(req *tampv1.ImportRequest) *wire.Outcome {
-	outcome := c.JudgeImport(req)
+func (ap *applier) importRuns(req *tampv1.ImportRequest) *wire.Outcome {
+	outcome := ap.JudgeImport(req)
 	if outcome.GetRefusal() != nil || req.GetDryRun() {
 		return outcome
 	}
 	if req.GetUndo() {
-		return c.undoImport(outcome.GetTable())
+		return ap.undoImport(outcome.GetTable())
 	}
-	t := c.table(TableID(req.GetId()))
+	t := ap.tables.table(TableID(req.GetId()))
 	if !t.mayEndImport(req, outcome.GetPresent()) { // A repeat, during another import.
 		return outcome
 	}
 	if columns := rules.NewColumnsOf(req.GetDeclare()); columns != nil && slices.Contains(outcome.GetPresent(), false) {
-		if reason := c.addColumns(t, columns); reason != "" {
+		if reason := ap.addColumns(t, columns); reason != "" {
 			return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "nothing was imported, since %s: repeat the import", reason)
 		}
 	}
-	c.touch(t)
-	c.setJoining(t, t.state.JoiningAfterImport(req))
+	ap.touch(t)
+	ap.tables.setJoining(t, t.state.JoiningAfterImport(req))
 	var fresh []*tampv1.Run
 	for i, run := range req.GetRuns() {
 		if !outcome.GetPresent()[i] {
 			fresh = append(fresh, run)
-			c.enterInLedger(t, run)
+			ap.enterInLedger(t, run)
 		}
 	}
 	if len(fresh) > 0 && !t.state.MergingPaused {
 		t.state.MergingPaused = true
 		t.state.Revision++
-		c.tableChanged(t)
+		ap.tableChanged(t)
 	}
-	raised := c.raiseSequences(t, req.GetSequences())
-	if !t.state.Importing && c.Level() >= wire.Level4 {
+	raised := ap.raiseSequences(t, req.GetSequences())
+	if !t.state.Importing && ap.Level() >= wire.Level4 {
 		t.state.ImportBegan = t.state.LastPosition
 	}
 	if t.state.Importing = req.GetMore() && (t.state.Importing || len(fresh) > 0 || raised); t.state.Importing {
-		c.epoch++
+		ap.leases.cacheVersion++
 		t.state.ImportName = req.GetName()
 	} else {
 		t.state.ImportName, t.state.ImportBegan = "", 0
 	}
-	if t.state.ImportedRuns == 0 && c.Level() >= wire.Level4 && c.mayHaveBorrowed(t) {
+	if t.state.ImportedRuns == 0 && ap.Level() >= wire.Level4 && ap.holds.mayHaveBorrowed(t) {
 		t.state.BorrowingKnown = true
 	}
-	c.noteImportedFolder(t, fresh)
+	ap.noteImportedFolder(t, fresh)
 	t.state.ImportedRuns += uint64(len(fresh))
-	t.state.ChangedElsewhere = t.state.ChangedElsewhere || c.Level() >= wire.Level4 && slices.ContainsFunc(fresh, madeByTamp)
-	nowLent := req.GetBorrowed() && t.state.ImportedRuns > 0 && c.Level() >= wire.Level4
-	t.state.Borrowed = t.state.Borrowed || nowLent || len(fresh) > 0 && (c.isClone() || rules.Borrows(req))
-	c.addRuns(t, rules.PackImported(fresh...), table.ImportedOrigin)
+	t.state.ChangedElsewhere = t.state.ChangedElsewhere || ap.Level() >= wire.Level4 && slices.ContainsFunc(fresh, madeByTamp)
+	nowLent := req.GetBorrowed() && t.state.ImportedRuns > 0 && ap.Level() >= wire.Level4
+	t.state.Borrowed = t.state.Borrowed || nowLent || len(fresh) > 0 && (ap.history.isClone() || rules.Borrows(req))
+	ap.addRuns(t, rules.PackImported(fresh...), table.ImportedOrigin)
 	outcome.Table = t.Info()
 	return outcome
 }
 
 // checkImports is given the paths that are live or garbage.
-func (c *Catalog) checkImports(t *Table, known map[string]bool) error {
+func (ts *tableSet) checkImports(t *Table, known map[string]bool) error {
 	if files := t.state.UnneededLog.Measure().Files; files != t.state.UnneededLog.Totals().Files {
 		return fmt.Errorf("it has %d unneeded files, but counts %d", files, t.state.UnneededLog.Totals().Files)
 	}
-	if c.withUnneeded.Contains(t.state.TableID) != (t.state.UnneededLog.Totals().Files > 0) {
+	if ts.withUnneeded.Contains(t.state.TableID) != (t.state.UnneededLog.Totals().Files > 0) {
 		return errors.New("the index of tables with unneeded files is wrong about it")
 	}
 	for _, body := range t.state.UnneededLog.Packed {
@@ -290,7 +290,7 @@ func (c *Catalog) checkImports(t *Table, known map[string]bool) error {
 	}
 	for from, path := range t.state.KnownFiles {
 		if from.Counter == 0 {
-			if e, _ := c.ledger.get(path); e.table != t.state.TableID {
+			if e, _ := ts.ledger.get(path); e.table != t.state.TableID {
 				return fmt.Errorf("%s is imported, but the ledger gives it to table %d", path, e.table)
 			}
 		}

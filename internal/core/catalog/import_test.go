@@ -50,32 +50,32 @@ func TestAHugeReleaseOfUnneededObjectsTakesSeveralCommands(t *testing.T) {
 	c.finishTidying()
 	condemnAll(c.Catalog)
 	c.do(&wire.Command{Op: &wire.Command_Collected{Collected: collectedThrough(c.Catalog, files)}})
-	release := &tampv1.ReleaseUnneededRequest{Id: rules.MaxShards, Through: c.Table("t").state.UnneededLog.Last()}
+	release := &tampv1.ReleaseUnneededRequest{Id: rules.MaxShards, Through: c.Reader().Table("t").state.UnneededLog.Last()}
 	commands := 1
 	for c.do(&wire.Command{Op: &wire.Command_ReleaseUnneeded{ReleaseUnneeded: release}}).GetUnfinished() {
 		commands++
 	}
-	if info := reloaded(t, c.Catalog).Table("t").Info(); commands < 3 || info.UnneededFiles != 0 || info.GarbageFiles != files {
+	if info := reloaded(t, c.Catalog).Reader().Table("t").Info(); commands < 3 || info.UnneededFiles != 0 || info.GarbageFiles != files {
 		t.Errorf("%d commands left %v", commands, info)
 	}
 }
 
 func TestAnUndoneImportLeavesNothingToDelete(t *testing.T) {
 	c := withImported(150, oldRun)
-	id := c.Table("t").ID()
+	id := c.Reader().Table("t").ID()
 	undo := &wire.Command{Op: &wire.Command_Import{Import: &tampv1.ImportRequest{Table: "t", Id: uint64(id), Undo: true}}}
 	submit(c, oldRun(0), oldRun(1))
-	if outcome := applyOne(c, undo); outcome.GetRefusal() != nil || c.table(id).Info().GetGarbageFiles() != 0 {
-		t.Fatalf("the undo gives %v, and leaves %v", outcome, c.table(id).Info())
+	if outcome := applyOne(c, undo); outcome.GetRefusal() != nil || c.state.tables.table(id).Info().GetGarbageFiles() != 0 {
+		t.Fatalf("the undo gives %v, and leaves %v", outcome, c.state.tables.table(id).Info())
 	}
 	c = reloaded(t, c)
 	again := applyOne(c, &wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: "t", Format: "g"}}}})
 	applyOne(c, &wire.Command{Op: &wire.Command_Import{Import: &tampv1.ImportRequest{Table: "t", Id: again.GetTable().GetId(), Runs: []*tampv1.Run{oldRun(0)}}}})
 	// A delayed retry does not reach the new table.
-	if outcome := applyOne(c, undo); outcome.GetRefusal() != nil || c.Table("t").Info().GetFiles() != 1 {
-		t.Fatalf("the retry gives %v, and leaves %v", outcome, c.Table("t").Info())
+	if outcome := applyOne(c, undo); outcome.GetRefusal() != nil || c.Reader().Table("t").Info().GetFiles() != 1 {
+		t.Fatalf("the retry gives %v, and leaves %v", outcome, c.Reader().Table("t").Info())
 	}
-	if err := c.Check(); err != nil {
+	if err := c.Reader().Check(); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -136,7 +136,7 @@ func BenchmarkImport(b *testing.B) {
 		return float64(m.HeapAlloc)
 	}
 	before := heap()
-	c.ledger = ledger{}
+	c.state.tables.ledger = ledger{}
 	b.ReportMetric((before-heap())/float64(b.N), "ledger-B/path")
 	runtime.KeepAlive(c)
 }
@@ -150,7 +150,7 @@ func BenchmarkSubmitAndCancel(b *testing.B) {
 				for i := range inputs {
 					inputs[i] = oldRun(n%(runs-table.DefaultFanIn) + i)
 				}
-				c.cancel(c.waiting[JobID(submit(c, inputs...).GetJob())])
+				c.applier.cancel(c.state.jobs.waiting[JobID(submit(c, inputs...).GetJob())])
 			}
 		})
 	}

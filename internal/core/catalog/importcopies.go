@@ -13,11 +13,11 @@ import (
 // import offers try-2/a.parquet. The ledger has a.parquet, with the same details, so that run is present.
 
 // withoutTries returns a run as it would be with the paths that its copies' tries share, or the run itself if it has no copy.
-func (c *Catalog) withoutTries(table TableID, run *tampv1.Run) *tampv1.Run {
-	if c.Level() < wire.Level5 {
+func (ss *shardState) withoutTries(table TableID, run *tampv1.Run) *tampv1.Run {
+	if ss.Level() < wire.Level5 {
 		return run
 	}
-	shared, folder := run, rules.ImportCopies(c.Settings().GetRoot(), table)
+	shared, folder := run, rules.ImportCopies(ss.Settings().GetRoot(), table)
 	for i, f := range run.GetFiles() {
 		if path := rules.WithoutTry(folder, f.GetPath()); path != f.GetPath() {
 			if shared == run {
@@ -30,10 +30,10 @@ func (c *Catalog) withoutTries(table TableID, run *tampv1.Run) *tampv1.Run {
 }
 
 // pathsOfImport returns all that an import looks up in the ledger.
-func (c *Catalog) pathsOfImport(req *tampv1.ImportRequest) *wire.ReservePaths {
+func (la *lookahead) pathsOfImport(req *tampv1.ImportRequest) *wire.ReservePaths {
 	paths := Reservation(req)
 	for _, run := range req.GetRuns() {
-		if shared := c.withoutTries(TableID(req.GetId()), run); shared != run {
+		if shared := la.withoutTries(TableID(req.GetId()), run); shared != run {
 			for _, f := range shared.GetFiles() {
 				paths.Paths = append(paths.Paths, f.GetPath())
 			}
@@ -43,15 +43,15 @@ func (c *Catalog) pathsOfImport(req *tampv1.ImportRequest) *wire.ReservePaths {
 }
 
 // enterInLedger notes that a table has imported a run.
-func (c *Catalog) enterInLedger(t *Table, run *tampv1.Run) {
-	shared := c.withoutTries(t.state.TableID, run)
-	e := c.entryOf(t, shared)
+func (ap *applier) enterInLedger(t *Table, run *tampv1.Run) {
+	shared := ap.withoutTries(t.state.TableID, run)
+	e := ap.entryOf(t, shared)
 	for i, f := range run.GetFiles() {
-		c.ledger.set(f.GetPath(), e)
-		undoing.of(c).noteImport(f.GetPath())
+		ap.tables.ledger.set(f.GetPath(), e)
+		undoing.of(ap.parts).noteImport(f.GetPath())
 		if path := shared.GetFiles()[i].GetPath(); path != f.GetPath() {
-			c.ledger.set(path, e)
-			undoing.of(c).noteImport(path)
+			ap.tables.ledger.set(path, e)
+			undoing.of(ap.parts).noteImport(path)
 		}
 	}
 }

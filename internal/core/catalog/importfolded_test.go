@@ -19,7 +19,7 @@ func TestAnImportOverwritesNoFoldedRowThatCameFromElsewhere(t *testing.T) {
 		return c
 	}
 	cloned := func(level uint32) *Catalog {
-		c, err := moved(level).Clone(&tampv1.Genesis{Level: level, Incarnation: 7, Shards: 1, Settings: &tampv1.Settings{Root: "clone"}, ClonedFrom: &tampv1.Parent{Root: "tamp"}})
+		c, err := moved(level).Offline().Clone(&tampv1.Genesis{Level: level, Incarnation: 7, Shards: 1, Settings: &tampv1.Settings{Root: "clone"}, ClonedFrom: &tampv1.Parent{Root: "tamp"}})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -20,10 +20,10 @@ type spilledIngests struct {
 }
 
 // SpillIngests keeps the unsettled ingests that are in memory within half of a budget.
-func (c *Catalog) SpillIngests(budget uint64) {
-	l := &unsettled.of(c).ingests
-	inMemory := uint64(l.bytes) - c.SpilledBytes()
-	if inMemory <= max(budget/2, leastSpillBytes) || !c.pager.HasDisk() || c.pager.Writer().Store().Congested() {
+func (st *Storage) SpillIngests(budget uint64) {
+	l := &unsettled.of(st.parts).ingests
+	inMemory := uint64(l.bytes) - st.history.SpilledBytes()
+	if inMemory <= max(budget/2, leastSpillBytes) || !st.pager.HasDisk() || st.pager.Writer().Store().Congested() {
 		return
 	}
 	data := make([]byte, 0, inMemory)
@@ -31,20 +31,20 @@ func (c *Catalog) SpillIngests(budget uint64) {
 		data = append(data, chunk.data...)
 	}
 	l.spilledSum = *l.sum()
-	l.spilled, l.chunks = append(slices.Clip(l.spilled), spilledIngests{c.pager.Spill(data), l.chunks[len(l.chunks)-1].lastCount}), nil
+	l.spilled, l.chunks = append(slices.Clip(l.spilled), spilledIngests{st.pager.Spill(data), l.chunks[len(l.chunks)-1].lastCount}), nil
 }
 
 // SpilledBytes returns the size of the files that SpillIngests has made, and that are still needed.
-func (c *Catalog) SpilledBytes() (bytes uint64) {
-	for _, s := range unsettled.of(c).ingests.spilled {
+func (hist *shardHistory) SpilledBytes() (bytes uint64) {
+	for _, s := range unsettled.of(hist.parts).ingests.spilled {
 		bytes += uint64(s.Bytes)
 	}
 	return bytes
 }
 
 // Needs reports whether the state has anything in a segment.
-func (c *Catalog) Needs(id segment.ID) bool {
-	return c.pager.Writer().Needs(id) || slices.ContainsFunc(unsettled.of(c).ingests.spilled, func(s spilledIngests) bool { return s.ID == id })
+func (rd *Reader) Needs(id segment.ID) bool {
+	return rd.pager.Writer().Needs(id) || slices.ContainsFunc(unsettled.of(rd.parts).ingests.spilled, func(s spilledIngests) bool { return s.ID == id })
 }
 
 // sum has taken all of the log's bytes.

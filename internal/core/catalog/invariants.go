@@ -13,19 +13,19 @@ import (
 )
 
 // Check verifies every invariant from scratch. It reads the whole state, so it is for tests.
-func (c *Catalog) Check() (err error) {
+func (rd *Reader) Check() (err error) {
 	defer pager.Catch(&err)
-	c.pager.Aside(func() { err = c.check() })
-	if err == nil && c.pager.HasDisk() {
-		err = c.pager.Writer().Check(c.EachRef)
+	rd.pager.Aside(func() { err = rd.check() })
+	if err == nil && rd.pager.HasDisk() {
+		err = rd.pager.Writer().Check(rd.storage.EachRef)
 	}
 	return err
 }
 
-func (c *Catalog) check() error {
+func (rd *Reader) check() error {
 	var sum gauges
-	for t := range c.TablesAfter(0) {
-		if err := c.checkTable(t); err != nil {
+	for t := range rd.tables.TablesAfter(0) {
+		if err := rd.checkTable(t); err != nil {
 			return fmt.Errorf("table %d: %w", t.state.TableID, err)
 		}
 		sum.files += int64(t.state.Size.Files)
@@ -38,25 +38,25 @@ func (c *Catalog) check() error {
 		sum.jobs += t.state.JobCount
 		sum.quarantined += t.state.QuarantinedCount
 	}
-	if sum != c.gauges {
-		return fmt.Errorf("the tables add up to %+v, not %+v", sum, c.gauges)
+	if sum != rd.gauges {
+		return fmt.Errorf("the tables add up to %+v, not %+v", sum, rd.gauges)
 	}
-	if jobs := len(c.allJobs()); int64(jobs) != sum.jobs {
+	if jobs := len(rd.allJobs()); int64(jobs) != sum.jobs {
 		return fmt.Errorf("%d jobs run or wait, but %d hold runs", jobs, sum.jobs)
 	}
-	for l := range c.leases.all {
-		if c.leases.find(l.counter) != l || c.verdicts.lookUp(l.counter).end() != endUnknown {
+	for l := range rd.leases.open.all {
+		if rd.leases.open.find(l.counter) != l || rd.leases.verdicts.lookUp(l.counter).end() != endUnknown {
 			return fmt.Errorf("lease %d is both open and closed", l.counter)
 		}
 	}
-	return cmp.Or(c.checkBlocks(), c.checkParts())
+	return cmp.Or(rd.leases.checkBlocks(), rd.checkParts())
 }
 
-func (c *Catalog) checkTable(t *Table) error {
-	if err := cmp.Or(t.state.CheckOrder(), t.state.RunList.Verify(), c.checkDeletions(t)); err != nil {
+func (rd *Reader) checkTable(t *Table) error {
+	if err := cmp.Or(t.state.CheckOrder(), t.state.RunList.Verify(), rd.tables.checkDeletions(t)); err != nil {
 		return err
 	}
-	if c.breaksSeal(t) {
+	if rd.storage.failsChecksum(t) {
 		return errors.New("it has changed without being touched first")
 	}
 	if size, pairs := t.state.Measure(); size != t.state.Size || pairs != t.state.Pairs {
@@ -66,15 +66,15 @@ func (c *Catalog) checkTable(t *Table) error {
 		return fmt.Errorf("its garbage is %+v, but counts as %+v", totals, t.state.Garbage.Totals())
 	}
 	if head, ok := t.state.GarbageHead(); ok {
-		_, due := c.dueGarbage.Get(head)
-		if _, blocked := c.blockedGarbage.Get(head); due == blocked || blocked && !t.garbageBlocked() {
+		_, due := rd.tables.dueGarbage.Get(head)
+		if _, blocked := rd.tables.blockedGarbage.Get(head); due == blocked || blocked && !t.garbageBlocked() {
 			return fmt.Errorf("its garbage is indexed as due (%v) and as blocked (%v)", due, blocked)
 		}
 	}
-	if indexed := c.retaining.Contains(t.state.TableID); indexed != (t.state.Retention != nil) {
+	if indexed := rd.tables.retaining.Contains(t.state.TableID); indexed != (t.state.Retention != nil) {
 		return fmt.Errorf("its retention is %v, but being indexed is %v", t.state.Retention, indexed)
 	}
-	if err := c.checkKept(t); err != nil {
+	if err := rd.checkKept(t); err != nil {
 		return err
 	}
 	for run := range t.Runs {
@@ -96,7 +96,7 @@ func (c *Catalog) checkTable(t *Table) error {
 		}
 		seen[path] = true
 	}
-	if err := c.checkImports(t, seen); err != nil {
+	if err := rd.tables.checkImports(t, seen); err != nil {
 		return err
 	}
 	jobs := jobsOf(t)
@@ -124,12 +124,12 @@ func (c *Catalog) checkTable(t *Table) error {
 			}
 		}
 		if j.merge != nil {
-			live.WriteString(filesOfPart(j.part, c.drafts(j.merge)))
+			live.WriteString(filesOfPart(j.part, rd.drafts(j.merge)))
 		}
 		if live.String() != j.inputs || !slices.IsSorted(j.Positions()) {
 			return fmt.Errorf("job %d has inputs that are not the live runs it reserves", j.ID)
 		}
-		if (j.lease == nil) != (c.waiting[j.ID] == j) {
+		if (j.lease == nil) != (rd.jobs.waiting[j.ID] == j) {
 			return fmt.Errorf("job %d must either run or wait", j.ID)
 		}
 	}

@@ -48,7 +48,7 @@ type Job struct {
 
 func init() {
 	register[*wire.Command_Claim]((*wire.Command).GetClaim, command[*wire.Claim]{check: rules.CheckClaim, frequent: true})
-	register[*wire.Command_Grant]((*wire.Command).GetGrant, command[*wire.Grant]{work: (*Catalog).workOfGrant})
+	register[*wire.Command_Grant]((*wire.Command).GetGrant, command[*wire.Grant]{work: (*lookahead).workOfGrant})
 }
 
 func (j *Job) setInputs(packed string) { j.inputs, j.inputsSum = packed, xxhash.Sum64String(packed) }
@@ -100,12 +100,12 @@ func (j *Job) LeaseRanOut() bool { return j.Trouble.GetReason() == expiryReason 
 func (j *Job) WentSilent() bool { return j.LeaseRanOut() || j.Trouble.GetReason() == noProgressReason }
 
 // Attempt returns the job of an open lease, or nil, and for how long it has run. That is 0 if it is not known.
-func (c *Catalog) Attempt(counter uint64) (j *Job, ranMs int64) {
-	l := c.leases.find(counter)
+func (rd *Reader) Attempt(counter uint64) (j *Job, ranMs int64) {
+	l := rd.leases.open.find(counter)
 	if l == nil || l.job == nil {
 		return nil, 0
 	}
-	return l.job, c.timeMs - cmp.Or(l.job.grantedMs, c.timeMs)
+	return l.job, rd.timeMs - cmp.Or(l.job.grantedMs, rd.timeMs)
 }
 
 // spec returns the table's spec as the job's next attempt should see it.
@@ -137,17 +137,17 @@ type AttemptEnd struct {
 // Failed reports whether anything went wrong.
 func (e AttemptEnd) Failed() bool { return e.Cause != tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK }
 
-func (c *Catalog) reportEnd(j *Job, end AttemptEnd) {
-	end.TookMs = c.timeMs - j.grantedMs
-	c.observer.AttemptEnded(j, end)
+func (lb *leaseBook) reportEnd(j *Job, end AttemptEnd) {
+	end.TookMs = lb.timeMs - j.grantedMs
+	lb.observer.AttemptEnded(j, end)
 }
 
 // Waiting returns the job with this id if it needs an attempt, or nil.
-func (c *Catalog) Waiting(id JobID) *Job { return c.waiting[id] }
+func (rd *Reader) Waiting(id JobID) *Job { return rd.jobs.waiting[id] }
 
 // WaitingJobs returns the jobs that need an attempt, oldest first.
-func (c *Catalog) WaitingJobs() []*Job {
-	return slices.SortedFunc(maps.Values(c.waiting), byJobID)
+func (rd *Reader) WaitingJobs() []*Job {
+	return slices.SortedFunc(maps.Values(rd.jobs.waiting), byJobID)
 }
 
 func byJobID(a, b *Job) int { return cmp.Compare(a.ID, b.ID) }
@@ -157,49 +157,49 @@ func NoJob() *wire.Outcome {
 	return &wire.Outcome{Refusal: &tampv1.Refusal{Code: tampv1.RefusalCode_REFUSAL_CODE_NO_JOB}}
 }
 
-func (c *Catalog) grant(owner uint64, g *wire.Grant) *wire.Outcome {
+func (ap *applier) grant(owner uint64, g *wire.Grant) *wire.Outcome {
 	claim := ClaimID{g.GetSession(), g.GetCall()}
-	if earlier := c.Granted(owner, claim); earlier != nil {
+	if earlier := ap.leases.Granted(owner, claim); earlier != nil {
 		return earlier
 	}
-	t := c.table(TableID(g.GetTable()))
-	if t == nil || !t.Merging() || Blocked(c.cluster.Settings, g.GetBuild()) {
+	t := ap.tables.table(TableID(g.GetTable()))
+	if t == nil || !t.Merging() || Blocked(ap.cluster.Settings, g.GetBuild()) {
 		return NoJob()
 	}
 	var j *Job
 	switch cell := (Cell{Partition: g.GetPartition(), Window: g.GetWindow()}); {
 	case g.GetJob() != 0:
-		if j = c.waiting[JobID(g.GetJob())]; j == nil || g.GetCapability() != j.Needs() {
+		if j = ap.jobs.waiting[JobID(g.GetJob())]; j == nil || g.GetCapability() != j.Needs() {
 			return NoJob()
 		}
-		delete(c.waiting, j.ID)
+		delete(ap.jobs.waiting, j.ID)
 		j.fixTerms()
-	case t.state.CachedSpec.OwnPlanner, g.GetCapability() != c.NeededForFirstJob(t, g.GetRound()):
+	case t.state.CachedSpec.OwnPlanner, g.GetCapability() != ap.NeededForFirstJob(t, g.GetRound()):
 	case g.GetRound() != nil:
-		j = c.grantFirstPart(t, cell, g)
+		j = ap.grantFirstPart(t, cell, g)
 	default:
-		j = c.reserve(t, c.lastJob+1, cell, wire.AppendConverted(make([]Position, 0, 4*table.DefaultFanIn), g.GetPositions()))
+		j = ap.reserve(t, ap.jobs.lastJob+1, cell, wire.AppendConverted(make([]Position, 0, 4*table.DefaultFanIn), g.GetPositions()))
 	}
 	if j == nil {
 		return NoJob()
 	}
 	j.attempts++
-	j.grantedMs = c.timeMs
+	j.grantedMs = ap.timeMs
 	j.worker, j.build = g.GetWorker(), g.GetBuild()
 	j.ownLease = lease{kind: wire.LeaseKind_LEASE_KIND_ATTEMPT, table: j.Table, owner: owner, job: j, claim: claim}
-	return c.openLease(&j.ownLease)
+	return ap.openLease(&j.ownLease)
 }
 
 // reserve makes a job of the runs at some positions. It returns nil unless they are all live and
 // unreserved and, where order matters, contiguous among all the cell's runs.
-func (c *Catalog) reserve(t *Table, id JobID, cell Cell, positions []Position) *Job {
+func (ap *applier) reserve(t *Table, id JobID, cell Cell, positions []Position) *Job {
 	if len(positions) == 0 {
 		return nil
 	}
 	s := Span{Cell: cell, First: positions[0], Last: positions[len(positions)-1]}
 	t.state.RunList.Check(s)
-	runs := t.state.RunList.Around(s, 1, c.runs)
-	c.runs = runs
+	runs := t.state.RunList.Around(s, 1, ap.runs)
+	ap.runs = runs
 	// The inputs lie in these parts of runs.
 	type part struct{ first, end int }
 	parts := make([]part, 0, 4)
@@ -221,7 +221,7 @@ func (c *Catalog) reserve(t *Table, id JobID, cell Cell, positions []Position) *
 
 	j := &Job{ID: id, Table: t, mayDropTombstones: newestWins && parts[0].first == 0}
 	j.positions, j.spans = append(j.ownPositions[:0], positions...), j.ownSpan[:0]
-	c.hold(t, j.positions)
+	ap.jobs.hold(t, j.positions)
 	for _, p := range parts {
 		j.setInputs(j.inputs + runstore.Join(runs[p.first:p.end]))
 		for i := p.first; i < p.end; i++ {
@@ -229,27 +229,27 @@ func (c *Catalog) reserve(t *Table, id JobID, cell Cell, positions []Position) *
 		}
 		j.spans = append(j.spans, runstore.SpanOf(runs[p.first:p.end]))
 	}
-	c.addJob(j)
+	ap.addJob(j)
 	return j
 }
 
 // hold reserves runs.
-func (c *Catalog) hold(t *Table, positions []Position) {
+func (jb *jobBoard) hold(t *Table, positions []Position) {
 	for _, position := range positions {
 		t.reserved.Set(position, true)
 	}
-	c.observer.Reserved(t, positions)
+	jb.observer.Reserved(t, positions)
 }
 
-func (c *Catalog) addJob(j *Job) {
+func (ap *applier) addJob(j *Job) {
 	j.listed = len(j.Table.jobList)
 	j.Table.jobList = append(j.Table.jobList, j)
-	c.lastJob = max(c.lastJob, j.ID)
-	c.countJob(j, 1)
+	ap.jobs.lastJob = max(ap.jobs.lastJob, j.ID)
+	ap.countJob(j, 1)
 }
 
 // endJob forgets a job, and frees its runs unless a merge holds them.
-func (c *Catalog) endJob(j *Job) {
+func (ap *applier) endJob(j *Job) {
 	t := j.Table
 	j.ended = true
 	if j.merge != nil {
@@ -263,63 +263,63 @@ func (c *Catalog) endJob(j *Job) {
 	t.jobList[j.listed], t.jobList[last].listed = t.jobList[last], j.listed
 	t.jobList = slices.Delete(t.jobList, last, last+1)
 	if j.lease == nil {
-		delete(c.waiting, j.ID)
+		delete(ap.jobs.waiting, j.ID)
 	}
-	c.countJob(j, -1)
+	ap.countJob(j, -1)
 }
 
-func (c *Catalog) countJob(j *Job, n int64) {
-	c.touch(j.Table)
+func (ap *applier) countJob(j *Job, n int64) {
+	ap.touch(j.Table)
 	j.Table.state.JobCount += n
-	c.gauges.jobs += n
+	ap.gauges.jobs += n
 	if j.Trouble != nil {
-		c.countTroubled(j, n)
+		ap.jobs.countTroubled(j, n)
 	}
 	if j.Trouble.GetQuarantined() {
 		j.Table.quarantinedRuns.Set(j.positions[0], n > 0)
 		j.Table.state.QuarantinedCount += n
-		c.gauges.quarantined += n
+		ap.gauges.quarantined += n
 	}
 	if j.Trouble.GetSuspected() {
 		j.Table.suspected += n
-		c.suspected += n
+		ap.jobs.suspected += n
 	}
 }
 
-func (c *Catalog) setTrouble(j *Job, trouble *wire.Trouble) {
-	c.countJob(j, -1)
+func (ap *applier) setTrouble(j *Job, trouble *wire.Trouble) {
+	ap.countJob(j, -1)
 	j.Trouble = trouble
-	c.countJob(j, 1)
+	ap.countJob(j, 1)
 }
 
 // closeAttempt makes a job's open attempt late, if it has one.
-func (c *Catalog) closeAttempt(j *Job) {
+func (ap *applier) closeAttempt(j *Job) {
 	if j.lease != nil {
-		c.closeLease(j.lease, lateVerdict)
-		c.reportEnd(j, AttemptEnd{})
+		ap.closeLease(j.lease, lateVerdict)
+		ap.leases.reportEnd(j, AttemptEnd{})
 	}
 }
 
 // cancel ends a job in any state, and offers its inputs afresh. For a part, it gives up the whole merge.
-func (c *Catalog) cancel(j *Job) {
+func (ap *applier) cancel(j *Job) {
 	switch {
 	case j.ended:
 	case j.merge != nil:
-		c.giveUp(j.merge)
+		ap.giveUp(j.merge)
 	default:
-		c.closeAttempt(j)
-		c.endJob(j)
+		ap.closeAttempt(j)
+		ap.endJob(j)
 		for _, s := range j.spans {
-			c.reportFreed(j.Table, s)
+			ap.reportFreed(j.Table, s)
 		}
 	}
 }
 
 // cancelIn ends the table's jobs and merges that hold a span which matches.
-func (c *Catalog) cancelIn(t *Table, match func(Span) bool) {
+func (ap *applier) cancelIn(t *Table, match func(Span) bool) {
 	for _, m := range slices.Clone(t.merges) {
 		if match(m.Span()) {
-			c.giveUp(m)
+			ap.giveUp(m)
 		}
 	}
 	var matching []*Job
@@ -328,27 +328,27 @@ func (c *Catalog) cancelIn(t *Table, match func(Span) bool) {
 			matching = append(matching, j)
 		}
 	}
-	c.hiddenWork += len(t.jobList) / jobsPerWork
+	ap.hiddenWork += len(t.jobList) / jobsPerWork
 	slices.SortFunc(matching, byJobID)
 	for _, j := range matching {
-		c.cancel(j)
+		ap.cancel(j)
 	}
 }
 
-func (c *Catalog) reportFreed(t *Table, s Span) {
-	c.runs = t.state.RunList.Around(s, 1, c.runs)
-	c.observer.Freed(t, s, c.runs)
+func (ap *applier) reportFreed(t *Table, s Span) {
+	ap.runs = t.state.RunList.Around(s, 1, ap.runs)
+	ap.observer.Freed(t, s, ap.runs)
 }
 
-func (c *Catalog) wait(j *Job) {
-	c.waiting[j.ID] = j
-	c.observer.JobWaits(j)
+func (jb *jobBoard) wait(j *Job) {
+	jb.waiting[j.ID] = j
+	jb.observer.JobWaits(j)
 }
 
 // jobsOf returns a table's jobs by rising id.
 func jobsOf(t *Table) []*Job { return slices.SortedFunc(slices.Values(t.jobList), byJobID) }
 
-func (c *Catalog) allJobs() []*Job { return slices.SortedFunc(c.eachJob, byJobID) }
+func (ss *shardState) allJobs() []*Job { return slices.SortedFunc(ss.eachJob, byJobID) }
 
 // status describes the job as it is now. The function that it returns adds the inputs, on any goroutine.
 func (j *Job) status() func() *tampv1.JobStatus {

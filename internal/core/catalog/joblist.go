@@ -12,13 +12,13 @@ import (
 
 // Jobs describes up to limit jobs of a table, or of all tables if it is nil: the oldest, or of failing ones the worst.
 // It also reports whether there are more. The sequence unpacks their inputs, so read it off the loop.
-func (c *Catalog) Jobs(t *Table, filter *tampv1.ListJobsRequest, limit int) (statuses iter.Seq[*tampv1.JobStatus], more bool) {
-	jobs := iter.Seq[*Job](c.eachJob)
+func (rd *Reader) Jobs(t *Table, filter *tampv1.ListJobsRequest, limit int) (statuses iter.Seq[*tampv1.JobStatus], more bool) {
+	jobs := iter.Seq[*Job](rd.eachJob)
 	switch {
 	case filter.GetFailing() && t != nil:
 		jobs = t.Troubled
 	case filter.GetFailing():
-		jobs = func(yield func(*Job) bool) { c.troubled.Scan(func(_ JobID, j *Job) bool { return yield(j) }) }
+		jobs = func(yield func(*Job) bool) { rd.jobs.troubled.Scan(func(_ JobID, j *Job) bool { return yield(j) }) }
 	case t != nil:
 		jobs = slices.Values(t.jobList)
 	}
@@ -46,13 +46,13 @@ func (c *Catalog) Jobs(t *Table, filter *tampv1.ListJobsRequest, limit int) (sta
 }
 
 // eachJob yields every job, in no order.
-func (c *Catalog) eachJob(yield func(*Job) bool) {
-	for l := range c.leases.all {
+func (ss *shardState) eachJob(yield func(*Job) bool) {
+	for l := range ss.leases.open.all {
 		if l.job != nil && !yield(l.job) {
 			return
 		}
 	}
-	for _, j := range c.waiting {
+	for _, j := range ss.jobs.waiting {
 		if !yield(j) {
 			return
 		}

@@ -23,9 +23,9 @@ func withJobs(jobs int) *backedUp {
 func TestTheOldestJobsAreListed(t *testing.T) {
 	const jobs = 300
 	c := withJobs(jobs)
-	for _, table := range []*Table{nil, c.Table("t")} {
+	for _, table := range []*Table{nil, c.Reader().Table("t")} {
 		for _, limit := range []int{0, 1, 10, jobs - 1, jobs, jobs + 1} {
-			statuses, more := c.Jobs(table, &tampv1.ListJobsRequest{}, limit)
+			statuses, more := c.Reader().Jobs(table, &tampv1.ListJobsRequest{}, limit)
 			listed := 0
 			for s := range statuses {
 				if listed++; s.GetJob().GetId() != uint64(listed) {
@@ -44,7 +44,7 @@ func BenchmarkListJobs(b *testing.B) {
 		c := withJobs(jobs)
 		b.Run(fmt.Sprint(jobs), func(b *testing.B) {
 			for b.Loop() {
-				c.Jobs(nil, &tampv1.ListJobsRequest{}, 1000)
+				c.Reader().Jobs(nil, &tampv1.ListJobsRequest{}, 1000)
 			}
 		})
 	}

@@ -16,8 +16,8 @@ import (
 
 func init() {
 	register[*wire.Command_Join]((*wire.Command).GetJoin, command[*wire.Join]{
-		gate: (*Catalog).RefuseWrite, check: checkJoin, tableID: (*wire.Join).GetTable, needs: (*Catalog).needsOfJoin, apply: (*Catalog).join,
-		work: func(*Catalog, *wire.Join) int { return table.JoinedRunsPerCommand / filesPerWork },
+		gate: (*shardState).RefuseWrite, check: checkJoin, tableID: (*wire.Join).GetTable, needs: (*lookahead).needsOfJoin, apply: (*applier).join,
+		work: func(*lookahead, *wire.Join) int { return table.JoinedRunsPerCommand / filesPerWork },
 	})
 }
 
@@ -35,12 +35,12 @@ func checkJoin(j *wire.Join) error {
 }
 
 // JoiningAfter is TablesAfter for the tables that join their windows.
-func (c *Catalog) JoiningAfter(id TableID) func(yield func(*Table) bool) {
-	return c.tablesOf(&c.joiningTables, id)
+func (rd *Reader) JoiningAfter(id TableID) func(yield func(*Table) bool) {
+	return rd.ahead.tablesOf(&rd.tables.joiningTables, id)
 }
 
-func (c *Catalog) needsOfJoin(j *wire.Join) {
-	if t := c.table(TableID(j.Table)); t != nil {
+func (la *lookahead) needsOfJoin(j *wire.Join) {
+	if t := la.tables.table(TableID(j.Table)); t != nil {
 		t.state.EachStack(j, func(_ Cell, runs []Run) {
 			t.state.RunList.Touch(runs[0].Span())
 			t.state.RunList.Touch(endOf(runs[len(runs)-1].Cell))
@@ -48,8 +48,8 @@ func (c *Catalog) needsOfJoin(j *wire.Join) {
 	}
 }
 
-func (c *Catalog) join(j *wire.Join) *wire.Outcome {
-	t, seconds := c.table(TableID(j.Table)), j.From.Seconds
+func (ap *applier) join(j *wire.Join) *wire.Outcome {
+	t, seconds := ap.tables.table(TableID(j.Table)), j.From.Seconds
 	if t == nil || !t.state.MayJoin() || !proto.Equal(j.From, t.state.JoinPassOf(seconds, j.From.Target)) ||
 		!slices.ContainsFunc(t.state.Joining.GetSteps(), func(step *tampv1.JoinStep) bool { return step.Seconds == seconds }) {
 		return &wire.Outcome{}
@@ -61,24 +61,24 @@ func (c *Catalog) join(j *wire.Join) *wire.Outcome {
 	if waits {
 		return &wire.Outcome{}
 	}
-	c.touch(t)
-	t.state.EachStack(j, func(home Cell, runs []Run) { c.stack(t, home, runs) })
+	ap.touch(t)
+	t.state.EachStack(j, func(home Cell, runs []Run) { ap.stack(t, home, runs) })
 	next := table.CloneMessage(t.state.Joining)
 	i, found := slices.BinarySearchFunc(next.Joined, seconds, func(j *tampv1.Joined, seconds int64) int { return cmp.Compare(j.Seconds, seconds) })
 	next.Joined = slices.Replace(next.Joined, i, i+int(table.FlagBits(found)), table.CloneMessage(j.To))
-	c.setJoining(t, next)
+	ap.tables.setJoining(t, next)
 	return &wire.Outcome{}
 }
 
 // stack puts all the runs of some neighbouring cells in one.
-func (c *Catalog) stack(t *Table, home Cell, old []Run) {
+func (ap *applier) stack(t *Table, home Cell, old []Run) {
 	last := old[len(old)-1].Place
 	several := old[0].Cell != last.Cell
-	c.cancelIn(t, func(s Span) bool { return home.Compare(s.Cell) <= 0 && s.Compare(last.Cell) <= 0 })
-	c.raiseVersion(t)
-	c.hiddenWork += workToUnpack(old)
+	ap.cancelIn(t, func(s Span) bool { return home.Compare(s.Cell) <= 0 && s.Compare(last.Cell) <= 0 })
+	ap.raiseVersion(t)
+	ap.hiddenWork += workToUnpack(old)
 	if len(t.state.Deletions.GetOpen()) > 0 {
-		c.changeDeletions(t).JoinedVersion = uint64(t.state.Version)
+		ap.changeDeletions(t).JoinedVersion = uint64(t.state.Version)
 	}
 
 	var packed []byte
@@ -95,19 +95,19 @@ func (c *Catalog) stack(t *Table, home Cell, old []Run) {
 	for run := range runstore.Each(stacked) {
 		runs = append(runs, *run)
 	}
-	undoing.of(c).noteSwap(t, old, runs)
+	undoing.of(ap.parts).noteSwap(t, old, runs)
 	t.state.RunList.Splice(Place{Cell: home}, last, stacked)
 	sizeBefore, pairsBefore := t.state.MeasureRuns(old)
 	sizeAfter, pairsAfter := t.state.MeasureRuns(runs)
-	c.setSize(t, t.state.Size.Minus(sizeBefore.Minus(sizeAfter)), t.state.Pairs-pairsBefore+pairsAfter)
+	ap.tables.setSize(t, t.state.Size.Minus(sizeBefore.Minus(sizeAfter)), t.state.Pairs-pairsBefore+pairsAfter)
 	t.state.LowestWindow = min(t.state.LowestWindow, home.Window)
 
 	for i := range old {
 		if whole := (Span{Cell: old[i].Cell, Last: t.state.LastPosition}); i == 0 || old[i-1].Cell != whole.Cell {
-			c.noteChange(t, whole)
-			c.observer.Freed(t, whole, nil)
+			ap.noteChange(t, whole)
+			ap.observer.Freed(t, whole, nil)
 		}
 	}
-	c.noteChange(t, runstore.SpanOf(runs))
-	c.observer.Freed(t, runstore.SpanOf(runs), runs)
+	ap.noteChange(t, runstore.SpanOf(runs))
+	ap.observer.Freed(t, runstore.SpanOf(runs), runs)
 }

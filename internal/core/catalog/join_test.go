@@ -35,7 +35,7 @@ func alterCommand(t *Table, req *tampv1.AlterTableRequest) *wire.Command {
 
 // joinCommand goes by a clock that passes a window every few seconds of the shard's. It may return nil.
 func (s *scrambler) joinCommand(t *Table) *wire.Command {
-	now := s.c.TimeMs() / 6000
+	now := s.c.Reader().TimeMs() / 6000
 	switch n := s.IntN(100); {
 	case t.state.Joining == nil && t.state.Size.Runs == 0:
 		return alterCommand(t, &tampv1.AlterTableRequest{Joining: joiningOf(2, 8)})
@@ -64,7 +64,7 @@ func TestAColdFollowerJoinsAlikeAndNeverWaits(t *testing.T) {
 			for range s.IntN(4) {
 				r.sweep()
 			}
-			if _, stalls := r.pager.Counts(); stalls > 0 || r.Digest() != s.c.Digest() {
+			if _, stalls := r.state.pager.Counts(); stalls > 0 || r.Storage().Digest() != s.c.Storage().Digest() {
 				entry, _ := wire.DecodeEntry(data)
 				t.Fatalf("seed %d, entry %d: there were %d stalls, or the digests differ: %.2000v", seed, i, stalls, entry)
 			}
@@ -72,8 +72,8 @@ func TestAColdFollowerJoinsAlikeAndNeverWaits(t *testing.T) {
 				continue
 			}
 			r.restart()
-			r.must(r.Check())
-			for tbl := range s.c.TablesAfter(0) {
+			r.must(r.Reader().Check())
+			for tbl := range s.c.Reader().TablesAfter(0) {
 				for run := range tbl.Runs {
 					stacked += int(table.FlagBits(run.Facts().Stacked))
 				}
@@ -92,7 +92,7 @@ type mirror struct {
 	runs   []*tampv1.Run
 }
 
-func (m *mirror) update(c *Catalog, t *Table) { m.apply(c.FollowFor(t, m.cursor, m.filter)) }
+func (m *mirror) update(c *Catalog, t *Table) { m.apply(c.Reader().FollowFor(t, m.cursor, m.filter)) }
 
 func (m *mirror) apply(u table.Update) {
 	if m.cursor = u.Cursor; !u.ChangesOnly {
@@ -138,12 +138,12 @@ func TestFollowersAndTheCollectorFindRunsThatWereJoined(t *testing.T) {
 		m := &mirror{filter: &tampv1.ListFilesRequest{MinWindow: &first, MaxWindow: new(first + s.Int64N(6))}}
 		for i := range 500 {
 			s.next()
-			tbl := s.c.Table([]string{"newest", "appended"}[seed%2])
+			tbl := s.c.Reader().Table([]string{"newest", "appended"}[seed%2])
 			if tbl == nil || s.IntN(5) > 0 {
 				continue
 			}
 			m.check(t, s.c, tbl)
-			g, live := collect.OpenGarbage([]*table.GarbageFacts{s.c.garbageOf(tbl)})[0], map[Origin]int{}
+			g, live := collect.OpenGarbage([]*table.GarbageFacts{s.c.reader.garbageOf(tbl)})[0], map[Origin]int{}
 			for run := range tbl.Runs {
 				for f := range run.EachFile() {
 					live[f.Origin]++
@@ -172,7 +172,7 @@ func TestAJoinHasAWayBackToTheStartOfItsEpoch(t *testing.T) {
 			s.next()
 		}
 		past := reloaded(t, s.c)
-		if err := past.BackToEpoch(1); err != nil || describeTables(past) != want {
+		if err := past.Offline().BackToEpoch(1); err != nil || describeTables(past) != want {
 			t.Fatalf("seed %d: the tag has\n%s\nand its epoch began with\n%s\n%v", seed, describeTables(past), want, err)
 		}
 		wantRestorable(t, s.c, past)
@@ -186,10 +186,10 @@ func withCells(t testing.TB, runs int, cell func(int) Cell, lengths ...int64) (*
 	c := withImported(runs, func(i int) *tampv1.Run {
 		return &tampv1.Run{Partition: cell(i).Partition, Window: cell(i).Window, Files: []*tampv1.File{{Path: fmt.Sprint("old/", i), Bytes: 1, Rows: 1}}}
 	})
-	if o := applyOne(c, alterCommand(c.Table("t"), &tampv1.AlterTableRequest{Joining: joiningOf(lengths...), MergingPaused: new(false)})); o.GetRefusal() != nil {
+	if o := applyOne(c, alterCommand(c.Reader().Table("t"), &tampv1.AlterTableRequest{Joining: joiningOf(lengths...), MergingPaused: new(false)})); o.GetRefusal() != nil {
 		t.Fatal(o)
 	}
-	return c, c.Table("t")
+	return c, c.Reader().Table("t")
 }
 
 func TestAPassThroughManyPartitionsTakesSmallStepsAndIsRightAfterEach(t *testing.T) {
@@ -207,7 +207,7 @@ func TestAPassThroughManyPartitionsTakesSmallStepsAndIsRightAfterEach(t *testing
 			break
 		}
 		applyOne(c, next)
-		if before := c.Digest(); applyOne(c, next).GetRefusal() != nil || reloaded(t, c).Digest() != before {
+		if before := c.Storage().Digest(); applyOne(c, next).GetRefusal() != nil || reloaded(t, c).Storage().Digest() != before {
 			t.Fatal("a step that was sent again changed something")
 		}
 	}
@@ -294,7 +294,7 @@ func TestASalvagedIngestAndAClonesWriteGoToTheJoinedCell(t *testing.T) {
 	}
 	wantRuns := func(c *Catalog, n int) {
 		t.Helper()
-		if got := len(c.Table("t").Around(Span{Cell: Cell{Window: someWeek}, Last: 99}, 0, nil)); got != n {
+		if got := len(c.Reader().Table("t").Around(Span{Cell: Cell{Window: someWeek}, Last: 99}, 0, nil)); got != n {
 			t.Fatalf("the joined cell has %d runs, not %d", got, n)
 		}
 	}
@@ -303,18 +303,18 @@ func TestASalvagedIngestAndAClonesWriteGoToTheJoinedCell(t *testing.T) {
 	head := loser.fork(t)
 	write(loser.Catalog)
 	head.do(head.coldStart(2))
-	head.do(alterCommand(head.Table("t"), &tampv1.AlterTableRequest{Joining: joiningOf(table.DaySeconds)}))
-	head.do(head.Table("t").Image().NextJoin(someWeek + table.DaySeconds))
-	head.inheritLost(loser.Catalog)
-	list := salvage.get(head.Catalog).Lists[0]
-	step := &wire.SalvageStep{Kind: wire.SalvageStep_KIND_BEGIN, List: list.Number, Id: list.Ingests[0].Id, Terms: head.termsOf(list)}
+	head.do(alterCommand(head.Reader().Table("t"), &tampv1.AlterTableRequest{Joining: joiningOf(table.DaySeconds)}))
+	head.do(head.Reader().Table("t").Image().NextJoin(someWeek + table.DaySeconds))
+	head.applier.inheritLost(loser.Catalog)
+	list := salvage.get(head.state.parts).Lists[0]
+	step := &wire.SalvageStep{Kind: wire.SalvageStep_KIND_BEGIN, List: list.Number, Id: list.Ingests[0].Id, Terms: head.applier.termsOf(list)}
 	cmd := &wire.Command{Op: &wire.Command_Salvage{Salvage: step}}
 	step.Token = head.do(cmd).GetLease().GetToken()
 	step.Kind = wire.SalvageStep_KIND_COMMIT
 	head.do(cmd)
 	wantRuns(head.Catalog, 1)
 
-	cloned, err := head.Clone(&tampv1.Genesis{Incarnation: 7, Shards: 1, Settings: &tampv1.Settings{Root: "clone"}, ClonedFrom: &tampv1.Parent{Root: "tamp"}})
+	cloned, err := head.Offline().Clone(&tampv1.Genesis{Incarnation: 7, Shards: 1, Settings: &tampv1.Settings{Root: "clone"}, ClonedFrom: &tampv1.Parent{Root: "tamp"}})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -8,20 +8,20 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-func (c *Catalog) setJoining(t *Table, joining *tampv1.Joining) {
+func (ts *tableSet) setJoining(t *Table, joining *tampv1.Joining) {
 	if t.state.Joining = joining; len(joining.GetSteps()) > 0 {
-		c.joiningTables.Insert(t.state.TableID)
+		ts.joiningTables.Insert(t.state.TableID)
 	} else {
-		c.joiningTables.Delete(t.state.TableID)
+		ts.joiningTables.Delete(t.state.TableID)
 	}
 }
 
 // alterJoining lets a table that has had no rows forget which windows its earlier steps reached, so that a backfill goes by the new ones.
-func (c *Catalog) alterJoining(t *Table, req *tampv1.AlterTableRequest) {
-	if req.GetJoining() != nil && c.Level() >= wire.Level4 && t.state.HasHadNoRows() {
-		c.setJoining(t, table.CombineJoining(req.GetJoining(), nil))
+func (ap *applier) alterJoining(t *Table, req *tampv1.AlterTableRequest) {
+	if req.GetJoining() != nil && ap.Level() >= wire.Level4 && t.state.HasHadNoRows() {
+		ap.tables.setJoining(t, table.CombineJoining(req.GetJoining(), nil))
 	} else {
-		c.setJoining(t, t.state.JoiningAfter(req))
+		ap.tables.setJoining(t, t.state.JoiningAfter(req))
 	}
 }
 

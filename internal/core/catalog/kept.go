@@ -15,23 +15,23 @@ import (
 // backup names it.
 
 // keepForBackups keeps the files that a backup names, of those leaving a table.
-func (c *Catalog) keepForBackups(t *Table, runs *leavingRuns, by Successor) {
+func (ap *applier) keepForBackups(t *Table, runs *leavingRuns, by Successor) {
 	packed, holds := runs.packed, runs.holds
-	k, record := table.KeptRuns{Last: holds[len(holds)-1].Number}, c.buf[:0]
+	k, record := table.KeptRuns{Last: holds[len(holds)-1].Number}, ap.buf[:0]
 	for run := range runstore.Each(packed) {
 		for f := range run.EachFile() {
 			if !table.InBackup(holds, f.Origin) {
 				continue
 			}
 			if first := firstBackupOf(holds, f); first != k.First {
-				c.keep(t, k, record)
+				ap.keep(t, k, record)
 				k.First, record = first, runstore.AppendSuccessor(record[:0], by)
 			}
-			record = c.appendKept(record, f)
+			record = ap.appendKept(record, f)
 		}
 	}
-	c.keep(t, k, record)
-	c.buf = record
+	ap.keep(t, k, record)
+	ap.buf = record
 }
 
 // discardInOrder is for a job's inputs, of which backups name some. Each stretch of adjacent files that will stay equally long
@@ -39,7 +39,7 @@ func (c *Catalog) keepForBackups(t *Table, runs *leavingRuns, by Successor) {
 //
 // Say that a merge took a, b and c, oldest first, and that a backup names only b. One record of garbage with a and c, beside
 // a kept one with b, would not say that b overwrites a. So there are three records, with the ranks 1, 2 and 3.
-func (c *Catalog) discardInOrder(t *Table, runs *leavingRuns, by Successor) {
+func (ap *applier) discardInOrder(t *Table, runs *leavingRuns, by Successor) {
 	var stretch struct {
 		fileGroup
 		kept table.KeptRuns
@@ -53,9 +53,9 @@ func (c *Catalog) discardInOrder(t *Table, runs *leavingRuns, by Successor) {
 		own := min(len(marks), int(stretch.files)*runstore.MarkBytes)
 		by.Marks, marks = marks[:own], marks[own:]
 		if by.Rank++; stretch.kept.First == noBackup {
-			c.addGarbage(t, stretch.names, stretch.files, stretch.bytes, by)
+			ap.addGarbage(t, stretch.names, stretch.files, stretch.bytes, by)
 		} else {
-			c.keep(t, stretch.kept, append(runstore.AppendSuccessor(nil, by), stretch.names...))
+			ap.keep(t, stretch.kept, append(runstore.AppendSuccessor(nil, by), stretch.names...))
 		}
 		stretch.fileGroup = fileGroup{names: stretch.names[:0]}
 	}
@@ -68,7 +68,7 @@ func (c *Catalog) discardInOrder(t *Table, runs *leavingRuns, by Successor) {
 			if stretch.kept.First == noBackup {
 				stretch.fileGroup = stretch.with(f.Origin, f.Name, f.Bytes)
 			} else {
-				stretch.names, stretch.files = c.appendKept(stretch.names, f), stretch.files+1
+				stretch.names, stretch.files = ap.appendKept(stretch.names, f), stretch.files+1
 			}
 		}
 	}
@@ -88,49 +88,49 @@ func firstBackupOf(holds []*wire.BackupHold, f *File) uint64 {
 
 // appendKept packs a file as a run of its own, with only its origin, name and size. From level 5 it has its checksum
 // too, so that the collector can compare it: see keptcopies.go in package collect.
-func (c *Catalog) appendKept(record []byte, f *File) []byte {
+func (ap *applier) appendKept(record []byte, f *File) []byte {
 	slim := File{Name: f.Name, Bytes: f.Bytes, Optional: runstore.Optional{Maker: runstore.Maker{Origin: f.Origin}}}
-	if c.Level() >= wire.Level5 && f.Has(runstore.HasChecksum) {
+	if ap.Level() >= wire.Level5 && f.Has(runstore.HasChecksum) {
 		slim.Flags, slim.Checksum = runstore.HasChecksum, f.Checksum
 	}
 	return runstore.AppendPartial(record, Place{}, []File{slim})
 }
 
-func (c *Catalog) keep(t *Table, k table.KeptRuns, record []byte) {
+func (ap *applier) keep(t *Table, k table.KeptRuns, record []byte) {
 	switch k.Record = string(record); {
 	case k.Record == "":
 	case k.Last >= t.state.Kept.Recent.LastBackup:
-		c.addKept(t, &t.state.Kept.Recent, k)
+		ap.addKept(t, &t.state.Kept.Recent, k)
 	default:
-		c.addKept(t, &t.state.Kept.Lingering, k)
+		ap.addKept(t, &t.state.Kept.Lingering, k)
 	}
 }
 
-func (c *Catalog) addKept(t *Table, q *table.KeptQueue, k table.KeptRuns) {
-	c.touch(t)
+func (ap *applier) addKept(t *Table, q *table.KeptQueue, k table.KeptRuns) {
+	ap.touch(t)
 	before := t.state.Kept.Files
 	if t.state.Kept.Add(q, k); before == 0 {
-		c.keeping.Insert(t.state.TableID)
+		ap.tables.keeping.Insert(t.state.TableID)
 	}
-	c.gauges.kept += int64(t.state.Kept.Files - before)
+	ap.gauges.kept += int64(t.state.Kept.Files - before)
 }
 
 // takeKept takes records off the front of a queue, and shows each to a function that may add more.
-func (c *Catalog) takeKept(t *Table, q *table.KeptQueue, records uint64, taken func(table.KeptRuns)) {
+func (ap *applier) takeKept(t *Table, q *table.KeptQueue, records uint64, taken func(table.KeptRuns)) {
 	if records == 0 {
 		return
 	}
-	c.touch(t)
+	ap.touch(t)
 	q.Drop(q.Dropped()+records, func(_ uint64, packed string) {
 		k := table.ParseKept(packed)
 		files := k.Count()
-		t.state.Kept.Files, t.state.Kept.Bytes, c.gauges.kept = t.state.Kept.Files-files, t.state.Kept.Bytes-k.Bytes(), c.gauges.kept-int64(files)
+		t.state.Kept.Files, t.state.Kept.Bytes, ap.gauges.kept = t.state.Kept.Files-files, t.state.Kept.Bytes-k.Bytes(), ap.gauges.kept-int64(files)
 		taken(k)
 	})
 	if q.Len() == 0 {
 		q.LastBackup = 0
 	}
 	if t.state.Kept.Files == 0 {
-		c.keeping.Delete(t.state.TableID)
+		ap.tables.keeping.Delete(t.state.TableID)
 	}
 }

@@ -16,41 +16,41 @@ const reportsKeptMs = 24 * 60 * 60_000
 var keptSalvage = registerRecord[wire.KeptSalvage]("kept salvage", nil)
 
 // keptTakeover returns what the shard is to keep of a takeover, or nil.
-func (c *Catalog) keptTakeover(req *wire.Takeover) *wire.KeptTakeover {
+func (ap *applier) keptTakeover(req *wire.Takeover) *wire.KeptTakeover {
 	if req.GetReport() == nil {
 		return nil
 	}
 	kept := table.CloneMessage(req.GetReport())
-	kept.TimeMs = c.timeMs
+	kept.TimeMs = ap.timeMs
 	return kept
 }
 
 // forgetOldReports follows each link that is settled.
-func (c *Catalog) forgetOldReports() {
-	if kept := c.Recovery().GetLastTakeover(); kept != nil && c.timeMs-kept.TimeMs > reportsKeptMs {
-		c.changeRecovery(func(r *wire.Recovery) { r.LastTakeover = nil })
+func (hist *shardHistory) forgetOldReports() {
+	if kept := hist.Recovery().GetLastTakeover(); kept != nil && hist.timeMs-kept.TimeMs > reportsKeptMs {
+		hist.changeRecovery(func(r *wire.Recovery) { r.LastTakeover = nil })
 	}
-	if kept := keptSalvage.get(c); kept != nil && c.timeMs-kept.TimeMs > reportsKeptMs {
-		keptSalvage.set(c, nil)
+	if kept := keptSalvage.get(hist.parts); kept != nil && hist.timeMs-kept.TimeMs > reportsKeptMs {
+		keptSalvage.set(hist.parts, nil)
 	}
 }
 
 // changeKeptSalvage replaces the record by a copy, and returns that. Its slices are shared, and another request's record is forgotten.
-func (c *Catalog) changeKeptSalvage(request uint64) *wire.KeptSalvage {
-	next := &wire.KeptSalvage{Request: request, TimeMs: c.timeMs}
-	if had := keptSalvage.get(c); had.GetRequest() == request {
+func (hist *shardHistory) changeKeptSalvage(request uint64) *wire.KeptSalvage {
+	next := &wire.KeptSalvage{Request: request, TimeMs: hist.timeMs}
+	if had := keptSalvage.get(hist.parts); had.GetRequest() == request {
 		next.Lists, next.Changes, next.Named = had.Lists, had.Changes, had.Named
 	}
-	keptSalvage.set(c, next)
+	keptSalvage.set(hist.parts, next)
 	return next
 }
 
 // keepSalvaged adds the fate of one ingest to the kept report.
-func (c *Catalog) keepSalvaged(request uint64, list *wire.LostIngests, did *tampv1.TableSalvage) {
+func (ap *applier) keepSalvaged(request uint64, list *wire.LostIngests, did *tampv1.TableSalvage) {
 	if request == 0 {
 		return
 	}
-	kept := c.changeKeptSalvage(request)
+	kept := ap.history.changeKeptSalvage(request)
 	kept.Lists = slices.Clone(kept.Lists)
 	i := slices.IndexFunc(kept.Lists, func(l *wire.KeptList) bool { return l.Number == list.Number })
 	if i < 0 {
@@ -68,11 +68,11 @@ func (c *Catalog) keepSalvaged(request uint64, list *wire.LostIngests, did *tamp
 }
 
 // keepGivenUpChanges adds lost changes to the kept report. A repeat of the step names none that the first did not.
-func (c *Catalog) keepGivenUpChanges(step *wire.SalvageStep, given []*tampv1.LostChange) {
+func (ap *applier) keepGivenUpChanges(step *wire.SalvageStep, given []*tampv1.LostChange) {
 	if step.Request == 0 || !step.GiveUp || len(given) == 0 {
 		return
 	}
-	if kept := c.changeKeptSalvage(step.Request); len(kept.Changes) == 0 {
+	if kept := ap.history.changeKeptSalvage(step.Request); len(kept.Changes) == 0 {
 		kept.Changes = given
 	}
 }

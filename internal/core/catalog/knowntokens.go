@@ -16,22 +16,22 @@ import (
 const unseenTokens = 1 << 32
 
 // KnownTokens returns those of this epoch, and of each earlier one that the shard knows of. It is not nil.
-func (c *Catalog) KnownTokens() table.TokenRanges {
-	known := append(table.TokenRanges{}, earlier.get(c).GetTokens()...)
-	if issued := c.issuedTokens(); c.lastCounter > 0 {
+func (hist *shardHistory) KnownTokens() table.TokenRanges {
+	known := append(table.TokenRanges{}, earlier.get(hist.parts).GetTokens()...)
+	if issued := hist.issuedTokens(); hist.lastCounter > 0 {
 		known = append(known, &wire.TokenRange{First: issued.First, Last: issued.Last + unseenTokens})
 	}
 	// Below level 4, only these are remembered.
-	for _, epoch := range unsettled.of(c).epochs {
+	for _, epoch := range unsettled.of(hist.parts).epochs {
 		known = append(known, &wire.TokenRange{First: max(1, epoch.FirstCounter), Last: epoch.FirstCounter + unseenTokens})
 	}
 	return known
 }
 
-func (c *Catalog) noteTokens(more table.TokenRanges) {
-	if c.Level() >= wire.Level4 && c.HasStore() && len(more) > 0 {
-		next := table.CloneMessage(earlier.get(c))
+func (hist *shardHistory) noteTokens(more table.TokenRanges) {
+	if hist.Level() >= wire.Level4 && hist.HasStore() && len(more) > 0 {
+		next := table.CloneMessage(earlier.get(hist.parts))
 		next.Tokens = more.With(next.Tokens...)
-		earlier.set(c, next)
+		earlier.set(hist.parts, next)
 	}
 }

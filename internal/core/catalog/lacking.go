@@ -22,7 +22,7 @@ import (
 var givenUpFiles = registerRecord[wire.GivenUpFiles]("given-up files", nil)
 
 // GivenUpFiles returns the record, which may be nil, and never changes.
-func (c *Catalog) GivenUpFiles() *wire.GivenUpFiles { return givenUpFiles.get(c) }
+func (hist *shardHistory) GivenUpFiles() *wire.GivenUpFiles { return givenUpFiles.get(hist.parts) }
 
 // HashOfGivenUp stands for a path in the record. It is stored, so it must never change.
 func HashOfGivenUp(path string) uint64 { return xxhash.Sum64String(path) }
@@ -36,11 +36,11 @@ func IsGivenUp(g *wire.GivenUpFiles, path string) bool {
 // StillLacksFiles reports whether a record's last look found any file missing.
 func StillLacksFiles(g *wire.GivenUpFiles) bool { return g.GetAnyTable() || len(g.GetTables()) > 0 }
 
-func (c *Catalog) setGivenUpFiles(step *wire.RecoveryStep) *wire.Outcome {
-	if step.GetTenure() != c.chain.GetTenure() || step.GetGivenUp().GetRevision() != c.GivenUpFiles().GetRevision()+1 {
-		return c.disturbed()
+func (hist *shardHistory) setGivenUpFiles(step *wire.RecoveryStep) *wire.Outcome {
+	if step.GetTenure() != hist.chain.GetTenure() || step.GetGivenUp().GetRevision() != hist.GivenUpFiles().GetRevision()+1 {
+		return hist.disturbed()
 	}
-	givenUpFiles.set(c, table.CloneMessage(step.GetGivenUp()))
+	givenUpFiles.set(hist.parts, table.CloneMessage(step.GetGivenUp()))
 	return nil
 }
 
@@ -56,16 +56,16 @@ func SettledThrough(b *wire.Backups) (number uint64) {
 }
 
 // Tags returns copies of the shard's tags, as others need to know them.
-func (c *Catalog) Tags() (tags []*wire.BackupHold) {
-	for _, h := range c.backups.GetHolds() {
-		tags = append(tags, c.describeTag(h))
+func (ss *shardState) Tags() (tags []*wire.BackupHold) {
+	for _, h := range ss.holds.backups.GetHolds() {
+		tags = append(tags, ss.history.describeTag(h))
 	}
 	return tags
 }
 
 // describeTag says whether a tag lacks files. While that is not yet known, it shows the tag as unsettled, so that its backup waits.
-func (c *Catalog) describeTag(h *wire.BackupHold) *wire.BackupHold {
-	h, g := WithoutCounters(h), c.GivenUpFiles()
+func (hist *shardHistory) describeTag(h *wire.BackupHold) *wire.BackupHold {
+	h, g := WithoutCounters(h), hist.GivenUpFiles()
 	if _, lacks := slices.BinarySearch(g.GetLacking(), h.Number); lacks && h.At != nil {
 		h.At.LacksFiles = true
 	}
@@ -74,15 +74,15 @@ func (c *Catalog) describeTag(h *wire.BackupHold) *wire.BackupHold {
 }
 
 // markLacking applies one shard's word to the register, and follows a change.
-func (c *Catalog) markLacking(step *wire.BackupStep) {
+func (ap *applier) markLacking(step *wire.BackupStep) {
 	lacking := &wire.Backups{Holds: step.Holds}
-	for _, h := range c.backups.Holds {
+	for _, h := range ap.holds.backups.Holds {
 		if uint64(step.Shard) >= uint64(len(h.Parts)) {
 			continue
 		}
 		if part, lacks := h.Parts[step.Shard], hasTag(lacking, h); part.LacksFiles != lacks {
 			part.LacksFiles = lacks
-			c.wantLink()
+			ap.history.wantLink()
 		}
 	}
 }

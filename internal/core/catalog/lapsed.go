@@ -24,19 +24,19 @@ const maxLapsedRanges = 256
 var lapsed = registerRecord[wire.Lapsed]("lapsed", nil)
 
 // changeLapsed replaces the record. The change must replace the lists, which a snapshot may share.
-func (c *Catalog) changeLapsed(change func(*wire.Lapsed)) {
-	had := lapsed.get(c)
+func (hist *shardHistory) changeLapsed(change func(*wire.Lapsed)) {
+	had := lapsed.get(hist.parts)
 	next := &wire.Lapsed{Bounds: had.GetBounds(), Silences: had.GetSilences(), FreedBelow: had.GetFreedBelow()}
 	change(next)
-	lapsed.set(c, next)
+	lapsed.set(hist.parts, next)
 }
 
 // noteLapse takes the first counter of a range, and the one after its last.
-func (c *Catalog) noteLapse(first, end uint64) {
-	if c.Level() < wire.Level4 || !c.HasStore() {
+func (ap *applier) noteLapse(first, end uint64) {
+	if ap.Level() < wire.Level4 || !ap.HasStore() {
 		return
 	}
-	c.changeLapsed(func(l *wire.Lapsed) {
+	ap.history.changeLapsed(func(l *wire.Lapsed) {
 		from, _ := slices.BinarySearch(l.Bounds, first)
 		to, _ := slices.BinarySearch(l.Bounds, end+1)
 		// An end that touches or lies in another range gives way to that one's.
@@ -45,56 +45,56 @@ func (c *Catalog) noteLapse(first, end uint64) {
 			l.Bounds = slices.Delete(l.Bounds, 1, 3)
 		}
 	})
-	if d := c.doubtedTokens(); first < d.Below && end > d.First {
-		c.doubtAgain()
+	if d := ap.history.doubtedTokens(); first < d.Below && end > d.First {
+		ap.history.doubtAgain()
 	}
 }
 
-func (c *Catalog) hearOfSilence(after string) {
-	c.chain = c.chain.HearOfSilence(after)
-	c.changeLapsed(func(l *wire.Lapsed) {
-		news := &wire.Silence{Below: c.lastCounter + 1, LastHold: c.Backups().GetLast()}
+func (ap *applier) hearOfSilence(after string) {
+	ap.history.chain = ap.history.chain.HearOfSilence(after)
+	ap.history.changeLapsed(func(l *wire.Lapsed) {
+		news := &wire.Silence{Below: ap.lastCounter + 1, LastHold: ap.holds.Backups().GetLast()}
 		l.Silences = append(slices.DeleteFunc(slices.Clone(l.Silences), func(s *wire.Silence) bool { return s.LastHold == news.LastHold }), news)
 	})
-	if c.doubtedTokens().Any() {
-		c.doubtAgain()
+	if ap.history.doubtedTokens().Any() {
+		ap.history.doubtAgain()
 	}
 }
 
 // forgetSilences follows the end of a hold.
-func (c *Catalog) forgetSilences(hold uint64) {
-	for len(lapsed.get(c).GetSilences()) > 0 && lapsed.get(c).Silences[0].LastHold < hold {
-		if c.doubtedTokens().Any() {
-			c.activity++ // An idle shard sweeps seldom.
-			c.countEarlierAgain()
+func (hist *shardHistory) forgetSilences(hold uint64) {
+	for len(lapsed.get(hist.parts).GetSilences()) > 0 && lapsed.get(hist.parts).Silences[0].LastHold < hold {
+		if hist.doubtedTokens().Any() {
+			hist.activity++ // An idle shard sweeps seldom.
+			hist.countEarlierAgain()
 		}
-		c.changeLapsed(func(l *wire.Lapsed) { l.FreedBelow, l.Silences = l.Silences[0].Below, l.Silences[1:] })
+		hist.changeLapsed(func(l *wire.Lapsed) { l.FreedBelow, l.Silences = l.Silences[0].Below, l.Silences[1:] })
 	}
 }
 
-func (c *Catalog) countEarlierAgain() {
-	if earlier.get(c).GetCountedIn() != 0 {
-		next := table.CloneMessage(earlier.get(c))
+func (hist *shardHistory) countEarlierAgain() {
+	if earlier.get(hist.parts).GetCountedIn() != 0 {
+		next := table.CloneMessage(earlier.get(hist.parts))
 		next.CountedIn = 0
-		earlier.set(c, next)
+		earlier.set(hist.parts, next)
 	}
 }
 
-func (c *Catalog) doubtedTokens() table.DoubtedTokens {
-	l := lapsed.get(c)
+func (hist *shardHistory) doubtedTokens() table.DoubtedTokens {
+	l := lapsed.get(hist.parts)
 	if len(l.GetSilences()) == 0 {
 		return table.DoubtedTokens{}
 	}
-	return table.DoubtedTokens{Lapsed: l.Bounds, First: max(l.FreedBelow, c.firstCounter()), Below: l.Silences[len(l.Silences)-1].Below}
+	return table.DoubtedTokens{Lapsed: l.Bounds, First: max(l.FreedBelow, hist.firstCounter()), Below: l.Silences[len(l.Silences)-1].Below}
 }
 
 // SparesLapsed reports whether a silence keeps any token's uploads from the sweep.
-func (c *Catalog) SparesLapsed() bool { return c.doubtedTokens().Any() }
+func (rd *Reader) SparesLapsed() bool { return rd.history.doubtedTokens().Any() }
 
 // SparedFromSweep returns whether a later state, which may have heard of another silence, keeps a token's uploads from the sweep.
-func SparedFromSweep(s *table.SweepFacts, later *Catalog) func(counter uint64) bool {
+func SparedFromSweep(s *table.SweepFacts, later *Reader) func(counter uint64) bool {
 	if s.Earlier {
 		return table.DoubtedTokens{}.Has
 	}
-	return later.doubtedTokens().Has
+	return later.history.doubtedTokens().Has
 }

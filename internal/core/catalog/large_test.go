@@ -31,14 +31,14 @@ func TestASmallCommitDoesNotLoadAllTheLargeRunsBesideIt(t *testing.T) {
 	r := onDisk(t, New(0, 1, nil))
 	applyLines(t, r.Catalog, `create_table {spec {name: "t" format: "f"}}`)
 	r.Apply(ingestOf(r.Catalog, cells, 12, 4000))
-	r.Table("t").state.RunList.FlushAll()
+	r.Reader().Table("t").state.RunList.FlushAll()
 	r.restart()
-	r.pager.SetLimit(limit)
+	r.state.pager.SetLimit(limit)
 	r.replay(wire.EncodeEntry(ingestOf(r.Catalog, cells, 1, 0)))
-	if files := r.Table("t").state.Size.Files; r.Memory() > 2*limit || files != cells*13 {
-		t.Errorf("%d files take %d bytes of memory", files, r.Memory())
+	if files := r.Reader().Table("t").state.Size.Files; r.Storage().Memory() > 2*limit || files != cells*13 {
+		t.Errorf("%d files take %d bytes of memory", files, r.Storage().Memory())
 	}
-	r.must(r.Check())
+	r.must(r.Reader().Check())
 }
 
 func TestALongConditionIsJudgedInSteps(t *testing.T) {
@@ -48,7 +48,7 @@ func TestALongConditionIsJudgedInSteps(t *testing.T) {
 	c.Apply(ingestOf(c, 1, files, 0))
 	applyLines(t, c, `delete_rows {table: 64 deletion {request: 1 cells {}} filter {keys {min_key: "00007" max_key: "00009"}}}`,
 		`start_rewrites {table: 64 starts {kind: REWRITE_KIND_DELETE positions: [1]}}`)
-	m := c.Merges()[0]
+	m := c.Reader().Merges()[0]
 	m.Table.state.Deletions.Open[0].Filter.Condition = &tampv1.Condition{Any: slices.Repeat([]*tampv1.Condition{{Column: "a", Null: true}}, parts)}
 	atOnce, steps := fmt.Sprint(m.Islands(m.Runs())), 0
 	for ; m.IsCostlyToPlan(); steps++ {
@@ -67,12 +67,12 @@ func TestUnsettledIngestsKeepWithinTheCatalogsBudget(t *testing.T) {
 		t.Helper()
 		step(spilling)
 		step(plain)
-		spilling.SpillIngests(budget)
-		got, want := &unsettled.of(spilling.Catalog).ingests, &unsettled.of(plain.Catalog).ingests
-		if held := got.bytes - int(spilling.SpilledBytes()); held > budget || len(got.chunks) > 1 {
+		spilling.Storage().SpillIngests(budget)
+		got, want := &unsettled.of(spilling.state.parts).ingests, &unsettled.of(plain.state.parts).ingests
+		if held := got.bytes - int(spilling.Storage().SpilledBytes()); held > budget || len(got.chunks) > 1 {
 			t.Fatalf("they keep %d bytes in memory", held)
 		}
-		if spilling.Digest() != plain.Digest() || reloaded(t, spilling.Catalog).Digest() != plain.Digest() || len(got.unpacked()) != len(want.unpacked()) {
+		if spilling.Storage().Digest() != plain.Storage().Digest() || reloaded(t, spilling.Catalog).Storage().Digest() != plain.Storage().Digest() || len(got.unpacked()) != len(want.unpacked()) {
 			t.Fatal("it shows in the replicated state")
 		}
 	}
@@ -81,10 +81,10 @@ func TestUnsettledIngestsKeepWithinTheCatalogsBudget(t *testing.T) {
 	onBoth(ingest)
 	onBoth(func(c *backedUp) { ingest(c); c.do(c.cutNext()); ingest(c) })
 	onBoth(func(c *backedUp) { c.Apply(ingestOf(c.Catalog, 1, 1, 0)) })
-	if onBoth(func(c *backedUp) { c.settle() }); spilling.SpilledBytes() == 0 {
+	if onBoth(func(c *backedUp) { c.settle() }); spilling.Storage().SpilledBytes() == 0 {
 		t.Error("nothing is on the disk")
 	}
-	if onBoth((*backedUp).ship); spilling.SpilledBytes() != 0 {
+	if onBoth((*backedUp).ship); spilling.Storage().SpilledBytes() != 0 {
 		t.Error("settled ingests are on the disk")
 	}
 }

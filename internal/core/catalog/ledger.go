@@ -40,8 +40,8 @@ type ledgerEntry struct {
 
 func init() {
 	register[*wire.Command_ReservePaths]((*wire.Command).GetReservePaths, command[*wire.ReservePaths]{
-		gate:  (*Catalog).RefuseWrite,
-		check: unchecked[*wire.ReservePaths], needs: (*Catalog).needsOfReservation, apply: (*Catalog).reservePaths,
+		gate:  (*shardState).RefuseWrite,
+		check: unchecked[*wire.ReservePaths], needs: (*lookahead).needsOfReservation, apply: (*applier).reservePaths,
 	})
 }
 
@@ -70,14 +70,14 @@ func (l *ledger) put(hash uint64, e ledgerEntry) {
 	l.sum += digest(v) - digest(l.entries.Set(hash, v))
 }
 
-func (c *Catalog) needsOfReservation(req *wire.ReservePaths) {
+func (la *lookahead) needsOfReservation(req *wire.ReservePaths) {
 	hashes := append(make([]uint64, 0, 1+len(req.GetPaths())), xxhash.Sum64String(undoMark(TableID(req.GetTable()))))
 	for _, path := range req.GetPaths() {
 		hashes = append(hashes, xxhash.Sum64String(path))
 	}
-	for _, hash := range c.ledger.entries.Need(hashes) {
-		if e, ok := c.ledger.find(hash); ok {
-			c.ledger.undone(e.table)
+	for _, hash := range la.tables.ledger.entries.Need(hashes) {
+		if e, ok := la.tables.ledger.find(hash); ok {
+			la.tables.ledger.undone(e.table)
 		}
 	}
 }
@@ -106,25 +106,25 @@ func (l *ledger) write(w *snapshotWriter, isRoot bool) {
 	})
 }
 
-func (c *Catalog) loadLedger(from *snapshotReader, pages uint64) {
+func (ld *loader) loadLedger(from *snapshotReader, pages uint64) {
 	if !from.isRoot {
-		from.repeat(pages, c.loadLedgerPage)
+		from.repeat(pages, ld.loadLedgerPage)
 		return
 	}
 	r := runstore.NewReader(string(from.item()))
-	c.ledger.sum = r.Fixed64()
-	from.fail(c.ledger.entries.Open(r.Rest()))
+	ld.tables.ledger.sum = r.Fixed64()
+	from.fail(ld.tables.ledger.entries.Open(r.Rest()))
 }
 
-func (c *Catalog) loadLedgerPage(from *snapshotReader) error {
+func (ld *loader) loadLedgerPage(from *snapshotReader) error {
 	r := runstore.NewReader(string(from.item()))
 	if len(r.Rest())%ledgerEntryBytes != 0 {
 		return errors.New("a page of imported paths is cut short")
 	}
 	for r.More() {
-		c.ledger.put(r.Fixed64(), ledgerEntry{TableID(r.Fixed64()), r.Fixed64()})
+		ld.tables.ledger.put(r.Fixed64(), ledgerEntry{TableID(r.Fixed64()), r.Fixed64()})
 	}
-	c.ShedAtOnce(loadingBytes)
+	ld.storage.ShedAtOnce(loadingBytes)
 	return nil
 }
 
@@ -143,33 +143,33 @@ func Reservation(req *tampv1.ImportRequest) *wire.ReservePaths {
 }
 
 // JudgeReservation returns the refusal that a reservation would get, or nil.
-func (c *Catalog) JudgeReservation(req *wire.ReservePaths) *wire.Outcome {
+func (ts *tableSet) JudgeReservation(req *wire.ReservePaths) *wire.Outcome {
 	for _, path := range req.GetPaths() {
-		if e, ok := c.ledger.get(path); ok && e.table != TableID(req.GetTable()) && !c.hasLapsed(e, req) {
-			return c.importedElsewhere(path, e.table)
+		if e, ok := ts.ledger.get(path); ok && e.table != TableID(req.GetTable()) && !ts.hasLapsed(e, req) {
+			return ts.importedElsewhere(path, e.table)
 		}
 	}
 	return nil
 }
 
 // JudgeOwnPaths refuses paths that this shard has given to another of its tables. Otherwise the outcome has its incarnation.
-func (c *Catalog) JudgeOwnPaths(req *wire.ReservePaths) *wire.Outcome {
+func (rd *Reader) JudgeOwnPaths(req *wire.ReservePaths) *wire.Outcome {
 	own := slices.DeleteFunc(slices.Clone(req.GetPaths()), func(path string) bool {
-		e, ok := c.ledger.get(path)
-		return !ok || c.onlyReserves(e)
+		e, ok := rd.tables.ledger.get(path)
+		return !ok || rd.tables.onlyReserves(e)
 	})
-	return cmp.Or(c.RefuseNames(), c.JudgeReservation(&wire.ReservePaths{Table: req.GetTable(), Paths: own}), &wire.Outcome{Table: &tampv1.Table{Incarnation: c.Incarnation()}})
+	return cmp.Or(rd.RefuseNames(), rd.tables.JudgeReservation(&wire.ReservePaths{Table: req.GetTable(), Paths: own}), &wire.Outcome{Table: &tampv1.Table{Incarnation: rd.Incarnation()}})
 }
 
 // onlyReserves reports whether an entry is of another shard, which a door asks itself.
-func (c *Catalog) onlyReserves(e ledgerEntry) bool {
-	return c.Level() >= wire.Level4 && rules.ShardOfTableID(e.table) != c.shard
+func (ts *tableSet) onlyReserves(e ledgerEntry) bool {
+	return ts.Level() >= wire.Level4 && rules.ShardOfTableID(e.table) != ts.shard
 }
 
 // hasLapsed reports whether an entry reserves a path for an import that a recovery has lost, or shut out.
-func (c *Catalog) hasLapsed(e ledgerEntry, req *wire.ReservePaths) bool {
+func (ts *tableSet) hasLapsed(e ledgerEntry, req *wire.ReservePaths) bool {
 	now := incarnationFor(req, e.table)
-	return c.onlyReserves(e) && now != 0 && now != e.fingerprint
+	return ts.onlyReserves(e) && now != 0 && now != e.fingerprint
 }
 
 // incarnationFor returns that of a table's shard, or 0 if the request does not say.
@@ -180,27 +180,27 @@ func incarnationFor(req *wire.ReservePaths, table TableID) uint64 {
 	return 0
 }
 
-func (c *Catalog) reservePaths(req *wire.ReservePaths) *wire.Outcome {
-	if refusal := c.JudgeReservation(req); refusal != nil {
+func (ap *applier) reservePaths(req *wire.ReservePaths) *wire.Outcome {
+	if refusal := ap.tables.JudgeReservation(req); refusal != nil {
 		return refusal
 	}
 	reserved := ledgerEntry{table: TableID(req.GetTable())}
-	if c.onlyReserves(reserved) {
+	if ap.tables.onlyReserves(reserved) {
 		reserved.fingerprint = incarnationFor(req, reserved.table)
 	}
 	for _, path := range req.GetPaths() {
-		if rules.ShardOfTableID(reserved.table) != c.shard {
-			c.ledger.set(path, reserved)
-		} else if e, ok := c.ledger.get(path); ok && c.hasLapsed(e, req) {
-			c.ledger.set(path, ledgerEntry{})
+		if rules.ShardOfTableID(reserved.table) != ap.shard {
+			ap.tables.ledger.set(path, reserved)
+		} else if e, ok := ap.tables.ledger.get(path); ok && ap.tables.hasLapsed(e, req) {
+			ap.tables.ledger.set(path, ledgerEntry{})
 		}
 	}
 	return &wire.Outcome{}
 }
 
-func (c *Catalog) importedElsewhere(path string, table TableID) *wire.Outcome {
+func (ts *tableSet) importedElsewhere(path string, table TableID) *wire.Outcome {
 	which := "another table"
-	if t := c.table(table); (t != nil && t.state.Dropped) || c.forgotten(table) {
+	if t := ts.table(table); (t != nil && t.state.Dropped) || ts.forgotten(table) {
 		which = "a table that was since dropped"
 	}
 	return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_EXISTS,

@@ -6,7 +6,7 @@ import (
 )
 
 // Level returns what this shard may log and store. It never falls.
-func (c *Catalog) Level() uint32 { return c.cluster.Level }
+func (sh *shared) Level() uint32 { return sh.cluster.Level }
 
 // StateLevel has a command say which level it needs, if that is above the lowest.
 func StateLevel(cmd *wire.Command) {
@@ -19,18 +19,18 @@ func StateLevel(cmd *wire.Command) {
 
 // RefuseAboveLevel returns the refusal of a command that the shard may not log yet, or nil. A door of a later release
 // says which level each of its commands needs, so a leader can refuse one that it does not understand.
-func (c *Catalog) RefuseAboveLevel(cmd *wire.Command) *wire.Outcome {
-	if cmd.GetLevel() <= c.cluster.Level {
+func (rd *Reader) RefuseAboveLevel(cmd *wire.Command) *wire.Outcome {
+	if cmd.GetLevel() <= rd.cluster.Level {
 		return nil
 	}
 	return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,
-		`the request needs level %d, and the cluster is at level %d: upgrade every member, and then run "tamp upgrade finish"`, cmd.GetLevel(), c.cluster.Level)
+		`the request needs level %d, and the cluster is at level %d: upgrade every member, and then run "tamp upgrade finish"`, cmd.GetLevel(), rd.cluster.Level)
 }
 
 // applyTrial keeps its number among the totals, and so in snapshots.
-func (c *Catalog) applyTrial(cmd *wire.Command) *wire.Outcome {
-	value := max(wire.TrialField(cmd), wire.TrialField(c.totals))
-	wire.SetTrialField(c.totals, value)
+func (ap *applier) applyTrial(cmd *wire.Command) *wire.Outcome {
+	value := max(wire.TrialField(cmd), wire.TrialField(ap.totals))
+	wire.SetTrialField(ap.totals, value)
 	outcome := &wire.Outcome{}
 	wire.SetTrialField(outcome, value)
 	return outcome

@@ -21,8 +21,8 @@ func TestALiftPassesOnlyFilesThatLackItsKeys(t *testing.T) {
 		}
 		c = reloaded(t, c)
 		applyLines(t, c, `commit {#2 runs {file(2, z, 2, c, d)}}`, `merge_step {table: 64 merge: 1 round {number: 1}}`)
-		if c = reloaded(t, c); namesIn(c) != "ABzC" || c.Table("t").state.Size.Runs != 2 {
-			t.Errorf("the table has %q in %d runs", namesIn(c), c.Table("t").state.Size.Runs)
+		if c = reloaded(t, c); namesIn(c) != "ABzC" || c.Reader().Table("t").state.Size.Runs != 2 {
+			t.Errorf("the table has %q in %d runs", namesIn(c), c.Reader().Table("t").state.Size.Runs)
 		}
 	}
 }

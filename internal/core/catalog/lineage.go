@@ -17,12 +17,12 @@ const maxLineage = 1024
 var tableLineage = registerRecord[wire.Lineage]("table lineage", nil)
 
 // extended returns a lineage with one more event, which happens now.
-func (c *Catalog) extended(l *wire.Lineage, number uint64, event string) *wire.Lineage {
+func (hist *shardHistory) extended(l *wire.Lineage, number uint64, event string) *wire.Lineage {
 	var kept []uint64
 	if number == l.GetLast()+1 {
 		kept = l.GetMarks()[max(0, len(l.GetMarks())+1-maxLineage):]
 	}
-	mark := table.Mix(markIn(l, l.GetLast()), xxhash.Sum64String(event), c.lastCounter, uint64(c.timeMs)) | 1
+	mark := table.Mix(markIn(l, l.GetLast()), xxhash.Sum64String(event), hist.lastCounter, uint64(hist.timeMs)) | 1
 	return &wire.Lineage{Last: number, Marks: append(kept, mark)} // Snapshots share the array, and see none of what is added to it.
 }
 
@@ -46,13 +46,13 @@ func parting(a, b *wire.Lineage) (shared, apart uint64) {
 }
 
 // noteNewTable follows the creation of one.
-func (c *Catalog) noteNewTable(name string) {
-	tableLineage.set(c, c.extended(tableLineage.get(c), c.lastTable, name))
+func (hist *shardHistory) noteNewTable(name string) {
+	tableLineage.set(hist.parts, hist.extended(tableLineage.get(hist.parts), hist.lastTable, name))
 }
 
 // sharesTable reports whether an id means the same table in another history, if that is known.
-func (c *Catalog) sharesTable(other *Catalog, id TableID) (shares, known bool) {
-	shared, apart := parting(tableLineage.get(c), tableLineage.get(other))
+func (hist *shardHistory) sharesTable(other *Catalog, id TableID) (shares, known bool) {
+	shared, apart := parting(tableLineage.get(hist.parts), tableLineage.get(other.state.parts))
 	number := uint64(id) / rules.MaxShards
 	return number <= shared, number <= shared || number >= apart
 }

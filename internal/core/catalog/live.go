@@ -8,13 +8,13 @@ import (
 
 // newFiles unpacks the files of a result's run, and marks them with their maker and some flags.
 // They last until it is next called.
-func (c *Catalog) newFiles(run *Run, by runstore.Maker, flags runstore.FileFlags) []File {
-	c.files = run.AppendFiles(c.files[:0])
-	for i := range c.files {
-		c.files[i].Maker = by
-		c.files[i].Flags |= flags
+func (ap *applier) newFiles(run *Run, by runstore.Maker, flags runstore.FileFlags) []File {
+	ap.files = run.AppendFiles(ap.files[:0])
+	for i := range ap.files {
+		ap.files[i].Maker = by
+		ap.files[i].Flags |= flags
 	}
-	return c.files
+	return ap.files
 }
 
 // markHidingDeleted keeps a purge due for the outputs of a job that could not drop tombstones. A newer row may have

@@ -54,31 +54,31 @@ func load(from io.Reader, disk *segment.Writer, isRoot bool) (_ *Catalog, err er
 		return nil, fmt.Errorf("%w (level %d, and this release knows %d)", ErrNewerFormat, h.GetLevel(), wire.Level)
 	}
 	c := NewAtLevel(h.GetLevel(), h.GetShard(), 0, h.GetSettings())
-	c.cluster.Version, c.lastTable, c.forgottenTable = h.GetClusterVersion(), h.GetLastTable(), TableID(h.GetForgottenTable())
-	c.credentials.List, c.epoch, c.divergence = h.GetCredentials(), h.GetEpoch(), h.GetDivergence()
-	c.incarnations, c.totals = h.GetIncarnations(), table.CloneMessage(h.GetTotals())
-	c.timeMs, c.lastRemovalMs, c.lastJob, c.lastCounter = h.GetTimeMs(), h.GetLastRemovalMs(), JobID(h.GetLastJob()), h.GetLastCounter()
-	c.backups.Backups, c.ageMs = table.CloneMessage(h.GetBackups()), max(h.GetAgeMs(), h.GetTimeMs())
-	c.chain.Chain, c.starts = h.GetChain(), h.GetStarts()
-	site = c.ChainSite()
+	c.state.cluster.Version, c.state.lastTable, c.state.tables.forgottenTable = h.GetClusterVersion(), h.GetLastTable(), TableID(h.GetForgottenTable())
+	c.state.credentials.List, c.state.leases.cacheVersion, c.state.divergence = h.GetCredentials(), h.GetEpoch(), h.GetDivergence()
+	c.state.incarnations, c.state.totals = h.GetIncarnations(), table.CloneMessage(h.GetTotals())
+	c.state.timeMs, c.state.lastRemovalMs, c.state.jobs.lastJob, c.state.lastCounter = h.GetTimeMs(), h.GetLastRemovalMs(), JobID(h.GetLastJob()), h.GetLastCounter()
+	c.state.holds.backups.Backups, c.state.ageMs = table.CloneMessage(h.GetBackups()), max(h.GetAgeMs(), h.GetTimeMs())
+	c.state.history.chain.Chain, c.state.history.starts = h.GetChain(), h.GetStarts()
+	site = c.state.history.ChainSite()
 	for _, name := range h.GetBuilds() {
-		c.builds.number(name)
+		c.state.builds.number(name)
 	}
 	if disk != nil {
-		c.UseDisk(disk)
+		c.storage.UseDisk(disk)
 	}
-	r.repeat(h.GetTables(), c.loadTable)
+	r.repeat(h.GetTables(), c.loader.loadTable)
 	if isRoot {
-		r.fail(c.loadShelves(r))
+		r.fail(c.state.tables.loadShelves(r))
 	}
-	r.fail(c.loadMerges(h.GetMerges()))
-	r.repeat(h.GetJobs(), c.loadJob)
-	r.repeat(h.GetLeases(), c.loadLease)
-	r.repeat(h.GetVerdictPages(), c.loadVerdicts)
-	c.loadLedger(r, h.GetLedgerPages())
-	r.fail(c.loadBlocks(h.GetBlocks()))
-	r.fail(c.loadParts(r))
-	r.fail(c.loadPieces(r))
+	r.fail(c.loader.loadMerges(h.GetMerges()))
+	r.repeat(h.GetJobs(), c.loader.loadJob)
+	r.repeat(h.GetLeases(), c.loader.loadLease)
+	r.repeat(h.GetVerdictPages(), c.state.leases.loadVerdicts)
+	c.loader.loadLedger(r, h.GetLedgerPages())
+	r.fail(c.state.leases.loadBlocks(h.GetBlocks()))
+	r.fail(c.loader.loadParts(r))
+	r.fail(c.state.history.loadPieces(r))
 	if r.err != nil {
 		return nil, fmt.Errorf("reading the snapshot: %w", r.err)
 	}
@@ -86,145 +86,145 @@ func load(from io.Reader, disk *segment.Writer, isRoot bool) (_ *Catalog, err er
 	if _, err := r.in.ReadByte(); !errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("reading the snapshot: %w", cmp.Or(err, errors.New("it has bytes after its end")))
 	}
-	slices.SortFunc(c.verdicts.full, table.TimedID.Compare)
-	for t := range c.AwakeTables {
+	slices.SortFunc(c.state.leases.verdicts.full, table.TimedID.Compare)
+	for t := range c.state.tables.AwakeTables {
 		for s := range t.heldSpans {
 			t.state.RunList.Touch(s)
 		}
 	}
-	c.pager.ResetCounts()
+	c.state.pager.ResetCounts()
 	return c, nil
 }
 
-func (c *Catalog) loadTable(r *snapshotReader) error {
+func (ld *loader) loadTable(r *snapshotReader) error {
 	h := &wire.TableHeader{}
 	r.message(h)
 	if err := rules.CheckSpec(h.GetSpec()); err != nil || h.GetSpec().GetPolicy().GetFanIn() == 0 {
 		return cmp.Or(err, errors.New("a table has no policy"))
 	}
-	if TableID(h.GetId()) <= r.lastTable || TableID(h.GetId()) > c.tableID(c.lastTable) {
+	if TableID(h.GetId()) <= r.lastTable || TableID(h.GetId()) > ld.tableID(ld.lastTable) {
 		return fmt.Errorf("table %d is out of order", h.GetId())
 	}
 	if !r.isRoot { // A root's tables must stay awake until its shelves are loaded, which have their older headers.
-		c.ShedAtOnce(loadingBytes)
+		ld.storage.ShedAtOnce(loadingBytes)
 	}
-	t := c.addSavedTable(h)
+	t := ld.addSavedTable(h)
 	r.lastTable = t.state.TableID
 	if r.isRoot {
-		t.state.RunList = runstore.OpenList(c.pager, t.state.LoadStored(h))
+		t.state.RunList = runstore.OpenList(ld.pager, t.state.LoadStored(h))
 		t.state.RunList.LoadSlabs(r.slabs())
-		c.loadMarks(t, h.GetMarks())
+		ld.tables.loadMarks(t, h.GetMarks())
 	} else {
 		for data := r.item(); len(data) > 0; data = r.item() {
-			c.loadPage(t, string(data))
+			ld.loadPage(t, string(data))
 		}
-		c.loadQueues(t, h, r)
+		ld.loadQueues(t, h, r)
 	}
-	c.indexTable(t)
+	ld.tables.indexTable(t)
 	if r.isRoot {
 		return nil
 	}
-	return c.countRuns(t, h)
+	return ld.countRuns(t, h)
 }
 
 // loadPage adds a page after a table's last.
-func (c *Catalog) loadPage(t *Table, packed string) {
-	if t.state.RunList.Load(packed); c.pager.HasDisk() && c.pager.DirtyBytes() > loadingBytes {
-		c.pager.Aside(func() { c.save(t, math.MaxInt) })
+func (ld *loader) loadPage(t *Table, packed string) {
+	if t.state.RunList.Load(packed); ld.pager.HasDisk() && ld.pager.DirtyBytes() > loadingBytes {
+		ld.pager.Aside(func() { ld.storage.save(t, math.MaxInt) })
 	}
 }
 
 // indexTable enters a loaded table in the catalog's indexes and gauges.
-func (c *Catalog) indexTable(t *Table) {
+func (ts *tableSet) indexTable(t *Table) {
 	if t.state.ForgetMs != 0 {
-		c.spent.Set(table.TimedID{TimeMs: t.state.ForgetMs, ID: uint64(t.state.TableID)})
+		ts.spent.Set(table.TimedID{TimeMs: t.state.ForgetMs, ID: uint64(t.state.TableID)})
 	}
-	c.setRetention(t, t.state.Retention)
-	c.setJoining(t, t.state.Joining)
-	c.indexDownsampling(t)
-	c.setAddColumnsBefore(t, t.state.AddColumnsBefore)
-	c.indexPacks(t)
+	ts.setRetention(t, t.state.Retention)
+	ts.setJoining(t, t.state.Joining)
+	ts.indexDownsampling(t)
+	ts.setAddColumnsBefore(t, t.state.AddColumnsBefore)
+	ts.indexPacks(t)
 	if name := t.state.Spec.GetName(); t.state.Dropped {
-		c.droppedIDs.add(name, t.state.TableID)
+		ts.droppedIDs.add(name, t.state.TableID)
 	} else {
-		c.name(t)
+		ts.name(t)
 	}
-	c.gauges.files += int64(t.state.Size.Files)
-	c.gauges.pairs += t.state.Pairs
-	c.gauges.garbage += int64(t.state.Garbage.Totals().Files)
-	c.gauges.held += int64(t.state.Garbage.Totals().HeldFiles)
-	c.indexGarbage(t)
-	c.indexDeletions(t)
-	if c.gauges.kept += int64(t.state.Kept.Files); t.state.Kept.Files > 0 {
-		c.keeping.Insert(t.state.TableID)
+	ts.gauges.files += int64(t.state.Size.Files)
+	ts.gauges.pairs += t.state.Pairs
+	ts.gauges.garbage += int64(t.state.Garbage.Totals().Files)
+	ts.gauges.held += int64(t.state.Garbage.Totals().HeldFiles)
+	ts.indexGarbage(t)
+	ts.indexDeletions(t)
+	if ts.gauges.kept += int64(t.state.Kept.Files); t.state.Kept.Files > 0 {
+		ts.keeping.Insert(t.state.TableID)
 	}
 	if t.state.UnneededLog.Totals().Files > 0 {
-		c.withUnneeded.Insert(t.state.TableID)
+		ts.withUnneeded.Insert(t.state.TableID)
 	}
 }
 
 // addSavedTable leaves out the runs, what has left the table, and the indexes.
-func (c *Catalog) addSavedTable(h *wire.TableHeader) *Table {
-	t := c.addTable(TableID(h.GetId()), h.GetSpec())
-	t.state.Load(h, c.common())
+func (ld *loader) addSavedTable(h *wire.TableHeader) *Table {
+	t := ld.applier.addTable(TableID(h.GetId()), h.GetSpec())
+	t.state.Load(h, ld.tables.common())
 	return t
 }
 
-func (c *Catalog) common() table.ShardContext {
-	return table.ShardContext{Root: c.Settings().GetRoot(), Incarnation: c.Incarnation(), Builds: c.builds.names, Pager: c.pager}
+func (ts *tableSet) common() table.ShardContext {
+	return table.ShardContext{Root: ts.Settings().GetRoot(), Incarnation: ts.Incarnation(), Builds: ts.builds.names, Pager: ts.pager}
 }
 
 // countRuns follows addSavedTable, once the table has its runs.
-func (c *Catalog) countRuns(t *Table, h *wire.TableHeader) error {
-	c.loadMarks(t, h.GetMarks())
+func (ld *loader) countRuns(t *Table, h *wire.TableHeader) error {
+	ld.tables.loadMarks(t, h.GetMarks())
 	frozen := t.state.ImageWith(t.state.RunList.Frozen()) // Reading it holds nothing.
 	if err := frozen.CheckOrder(); err != nil {
 		return err
 	}
 	size, pairs := frozen.Measure()
-	c.setSize(t, size, pairs)
+	ld.tables.setSize(t, size, pairs)
 	return nil
 }
 
-func (c *Catalog) loadJob(r *snapshotReader) error {
+func (ld *loader) loadJob(r *snapshotReader) error {
 	saved := &wire.SavedJob{}
 	r.message(saved)
 	var j *Job
-	m, _ := c.merges.Get(JobID(saved.GetMerge()))
-	switch t := c.table(TableID(saved.GetTable())); {
-	case t == nil || c.waiting[JobID(saved.GetId())] != nil:
+	m, _ := ld.jobs.merges.Get(JobID(saved.GetMerge()))
+	switch t := ld.tables.table(TableID(saved.GetTable())); {
+	case t == nil || ld.jobs.waiting[JobID(saved.GetId())] != nil:
 	case m != nil:
 		if r.merge != m {
-			r.merge, r.drafts = m, c.drafts(m)
+			r.merge, r.drafts = m, ld.drafts(m)
 		}
-		j = c.addPart(m, JobID(saved.GetId()), saved.GetPart(), r.drafts)
+		j = ld.applier.addPart(m, JobID(saved.GetId()), saved.GetPart(), r.drafts)
 	default:
-		j = c.reserve(t, JobID(saved.GetId()), Cell{Partition: saved.GetPartition(), Window: saved.GetWindow()}, wire.Convert[Position](saved.GetPositions()))
+		j = ld.applier.reserve(t, JobID(saved.GetId()), Cell{Partition: saved.GetPartition(), Window: saved.GetWindow()}, wire.Convert[Position](saved.GetPositions()))
 	}
 	if j == nil {
 		return fmt.Errorf("job %d holds runs that it cannot", saved.GetId())
 	}
 	j.mayDropTombstones, j.attempts = saved.GetMayDropTombstones(), saved.GetAttempts()
 	j.worker, j.build, j.terms = saved.GetWorker(), saved.GetBuild(), saved.GetTerms()
-	c.setTrouble(j, saved.GetTrouble())
-	c.waiting[j.ID] = j
+	ld.applier.setTrouble(j, saved.GetTrouble())
+	ld.jobs.waiting[j.ID] = j
 	return nil
 }
 
-func (c *Catalog) loadLease(r *snapshotReader) error {
+func (ld *loader) loadLease(r *snapshotReader) error {
 	saved := &wire.SavedLease{}
 	r.message(saved)
 	l := &lease{
-		counter: saved.GetCounter(), kind: saved.GetKind(), table: c.table(TableID(saved.GetTable())), owner: saved.GetOwner(),
+		counter: saved.GetCounter(), kind: saved.GetKind(), table: ld.tables.table(TableID(saved.GetTable())), owner: saved.GetOwner(),
 		durationMs: saved.GetDurationMs(), deadlineMs: saved.GetDeadlineMs(),
 		progress: saved.GetProgress(), progressMs: saved.GetProgressMs(), refused: saved.GetRefused(),
-		job: c.waiting[JobID(saved.GetJob())], claim: ClaimID{saved.GetSession(), saved.GetCall()},
+		job: ld.jobs.waiting[JobID(saved.GetJob())], claim: ClaimID{saved.GetSession(), saved.GetCall()},
 	}
-	if l.table == nil || l.counter == 0 || (l.job != nil) != (l.kind == wire.LeaseKind_LEASE_KIND_ATTEMPT) || c.leases.find(l.counter) != nil {
+	if l.table == nil || l.counter == 0 || (l.job != nil) != (l.kind == wire.LeaseKind_LEASE_KIND_ATTEMPT) || ld.leases.open.find(l.counter) != nil {
 		return fmt.Errorf("lease %d is repeated, or has no table or job", l.counter)
 	}
-	delete(c.waiting, JobID(saved.GetJob()))
-	c.addLease(l)
+	delete(ld.jobs.waiting, JobID(saved.GetJob()))
+	ld.leases.addLease(l)
 	return nil
 }
 

@@ -22,27 +22,27 @@ const maxLostBytes = 2 * maxUnsettledBytes
 var salvage = registerRecord[wire.Salvage]("salvage", nil)
 
 // inheritLost lists, in a state that is being adopted, the ingests that only the local one has.
-func (c *Catalog) inheritLost(local *Catalog) {
-	had, brought, u := salvage.get(c), salvage.get(local), unsettled.of(local)
+func (ap *applier) inheritLost(local *Catalog) {
+	had, brought, u := salvage.get(ap.parts), salvage.get(local.state.parts), unsettled.of(local.state.parts)
 	ingests := u.ingests.unpacked()
-	shared := u.sharedWith(c.epochsInALink())
+	shared := u.sharedWith(ap.history.epochsInALink())
 	// Other copies of the shard may be compared with this history later, when its epoch has ended.
-	unsettled.of(c).epochs = c.epochsInALink()
+	unsettled.of(ap.parts).epochs = ap.history.epochsInALink()
 	tail := ingests[ingests.after(shared):]
 	next := &wire.Salvage{
 		Lists: slices.Clone(had.GetLists()), LastNumber: had.GetLastNumber(),
 		Unlisted: max(had.GetUnlisted(), brought.GetUnlisted()) + u.count - shared - uint64(len(tail)),
 	}
-	past, contested, bytes := c.pastIngests(), c.inheritKeys(local), 0
+	past, contested, bytes := ap.history.pastIngests(), ap.inheritKeys(local), 0
 	for _, list := range next.Lists {
 		for _, in := range list.Ingests {
 			past.ids[in.Id], bytes = true, bytes+in.SizeVT()
 		}
 	}
-	lists := local.byTable(tail)
+	lists := local.state.tables.byTable(tail)
 	for _, list := range lists {
-		if c.Level() >= wire.Level4 {
-			c.compareTables(local, list)
+		if ap.Level() >= wire.Level4 {
+			ap.compareTables(local, list)
 		}
 	}
 	for _, list := range slices.Concat(brought.GetLists(), lists) {
@@ -66,18 +66,18 @@ func (c *Catalog) inheritLost(local *Catalog) {
 		}
 	}
 	if next.SizeVT() > 0 {
-		salvage.set(c, next)
+		salvage.set(ap.parts, next)
 	}
 }
 
 // byTable leaves out the ingests of tables that have been dropped since.
-func (c *Catalog) byTable(ingests []*wire.Ingest) (lists []*wire.LostIngests) {
+func (ts *tableSet) byTable(ingests []*wire.Ingest) (lists []*wire.LostIngests) {
 	of := map[uint64][]*wire.Ingest{}
 	for _, in := range ingests {
 		of[in.Table] = append(of[in.Table], in)
 	}
 	for _, id := range slices.Sorted(maps.Keys(of)) {
-		if t := c.table(TableID(id)); t != nil && !t.state.Dropped {
+		if t := ts.table(TableID(id)); t != nil && !t.state.Dropped {
 			lists = append(lists, &wire.LostIngests{Spec: t.state.Spec, Ingests: of[id]})
 		}
 	}
@@ -85,23 +85,23 @@ func (c *Catalog) byTable(ingests []*wire.Ingest) (lists []*wire.LostIngests) {
 }
 
 // unsalvaged returns how many ingests are listed.
-func (c *Catalog) unsalvaged() (ingests uint64) {
-	for _, list := range salvage.get(c).GetLists() {
+func (hist *shardHistory) unsalvaged() (ingests uint64) {
+	for _, list := range salvage.get(hist.parts).GetLists() {
 		ingests += uint64(len(list.Ingests))
 	}
 	return ingests
 }
 
 // endLost takes the first ingest out of a list.
-func (c *Catalog) endLost(index int, writesGivenUp uint64) {
-	had := salvage.get(c)
+func (hist *shardHistory) endLost(index int, writesGivenUp uint64) {
+	had := salvage.get(hist.parts)
 	list := had.Lists[index]
-	c.knowIngests(list.Ingests[0].FirstEpoch, list.Ingests[0].Id)
+	hist.knowIngests(list.Ingests[0].FirstEpoch, list.Ingests[0].Id)
 	next := &wire.Salvage{Lists: slices.Clone(had.Lists), LastNumber: had.LastNumber, Unlisted: had.Unlisted}
 	next.Lists[index] = withIngests(list, list.Ingests[1:])
 	next.Lists[index].WritesGivenUp += writesGivenUp
 	if len(list.Ingests) == 1 {
 		next.Lists = slices.Delete(next.Lists, index, index+1)
 	}
-	salvage.set(c, next)
+	salvage.set(hist.parts, next)
 }

@@ -42,33 +42,33 @@ type changeStamp struct {
 	lastTable, settings, credentialsStamp uint64
 }
 
-func (c *Catalog) stampFor(cmd *wire.Command) changeStamp {
-	s := changeStamp{table: c.TableOf(cmd), lastTable: c.lastTable, settings: c.Settings().GetRevision()}
-	if t := c.peek(s.table); t != nil {
+func (ap *applier) stampFor(cmd *wire.Command) changeStamp {
+	s := changeStamp{table: ap.tables.TableOf(cmd), lastTable: ap.lastTable, settings: ap.Settings().GetRevision()}
+	if t := ap.tables.peek(s.table); t != nil {
 		s.revision, s.lastRemoval, s.importedRuns, s.openDeletions = t.state.Revision, t.state.Deletions.GetLastRequest(), t.state.ImportedRuns, len(t.state.Deletions.GetOpen())
 		s.schema = t.state.Spec.GetSchema()
 	}
 	if cmd.GetCreateCredential() != nil {
-		s.credentialsStamp = c.Credentials().GetStamp()
+		s.credentialsStamp = ap.Credentials().GetStamp()
 	}
 	return s
 }
 
-func (c *Catalog) applyAndRemember(cmd *wire.Command) *wire.Outcome {
-	shown := c.describeChange(cmd)
+func (ap *applier) applyAndRemember(cmd *wire.Command) *wire.Outcome {
+	shown := ap.describeChange(cmd)
 	if shown == nil {
-		return c.apply(cmd)
+		return ap.apply(cmd)
 	}
-	before := c.stampFor(cmd)
-	outcome := c.apply(cmd)
-	if c.lastTable != before.lastTable {
-		c.noteNewTable(shown.Table)
+	before := ap.stampFor(cmd)
+	outcome := ap.apply(cmd)
+	if ap.lastTable != before.lastTable {
+		ap.history.noteNewTable(shown.Table)
 	}
-	if after := c.stampFor(cmd); after != before {
+	if after := ap.stampFor(cmd); after != before {
 		if cmd.GetAlterTable() != nil {
 			shown.Description += describeColumnDrops(before.schema, after.schema)
 		}
-		c.rememberChange(shown, isDescribedInFull(cmd))
+		ap.history.rememberChange(shown, isDescribedInFull(cmd))
 	}
 	return outcome
 }
@@ -76,7 +76,7 @@ func (c *Catalog) applyAndRemember(cmd *wire.Command) *wire.Outcome {
 // isDescribedInFull reports whether any change with the same words is a repeat of this one.
 func isDescribedInFull(cmd *wire.Command) bool {
 	if settings := cmd.GetConfigure().GetSettings(); settings != nil {
-		return settings.Store == nil && settings.Blocked == nil && settings.BalancerPaused == nil
+		return settings.Store == nil && settings.Blocked == nil && settings.Templates == nil && settings.BalancerPaused == nil
 	}
 	if alter := cmd.GetAlterTable(); alter != nil {
 		plain := &tampv1.AlterTableRequest{Drop: alter.Drop, Remove: alter.Remove, MergingPaused: alter.MergingPaused, DeletingPaused: alter.DeletingPaused}
@@ -102,10 +102,10 @@ func describeColumnDrops(before, after string) string {
 	return ""
 }
 
-func (c *Catalog) rememberChange(shown *tampv1.LostChange, inFull bool) {
-	had := changes.get(c)
+func (hist *shardHistory) rememberChange(shown *tampv1.LostChange, inFull bool) {
+	had := changes.get(hist.parts)
 	number := had.GetLineage().GetLast() + 1
-	next := &wire.Changes{Lineage: c.extended(had.GetLineage(), number, shown.Table+shown.Description), Unsettled: had.GetUnsettled(), Lost: had.GetLost()}
+	next := &wire.Changes{Lineage: hist.extended(had.GetLineage(), number, shown.Table+shown.Description), Unsettled: had.GetUnsettled(), Lost: had.GetLost()}
 	if i := slices.IndexFunc(next.Lost, func(lost *tampv1.LostChange) bool { return sameChange(lost, shown) }); i >= 0 && inFull {
 		next.Lost = slices.Concat(next.Lost[:i], next.Lost[i+1:])
 	}
@@ -113,25 +113,25 @@ func (c *Catalog) rememberChange(shown *tampv1.LostChange, inFull bool) {
 		next.Unsettled, shown = slices.Clip(next.Unsettled[:maxChanges-1]), moreChanges
 	}
 	// Snapshots share the array, and see none of what is added to it.
-	next.Unsettled = append(next.Unsettled, &wire.Change{Shown: shown, Number: number, Link: c.chain.Next()})
-	changes.set(c, next)
+	next.Unsettled = append(next.Unsettled, &wire.Change{Shown: shown, Number: number, Link: hist.chain.Next()})
+	changes.set(hist.parts, next)
 }
 
 func sameChange(a, b *tampv1.LostChange) bool {
 	return a.Table == b.Table && a.Description == b.Description
 }
 
-func (c *Catalog) changesAtSettle() {
-	had := changes.get(c)
-	isSettled := func(change *wire.Change) bool { return c.chain.IsSettled(change.Link) }
+func (hist *shardHistory) changesAtSettle() {
+	had := changes.get(hist.parts)
+	isSettled := func(change *wire.Change) bool { return hist.chain.IsSettled(change.Link) }
 	if len(had.GetUnsettled()) > 0 && isSettled(had.Unsettled[0]) {
-		changes.set(c, &wire.Changes{Lineage: had.Lineage, Unsettled: slices.DeleteFunc(slices.Clone(had.Unsettled), isSettled), Lost: had.Lost})
+		changes.set(hist.parts, &wire.Changes{Lineage: had.Lineage, Unsettled: slices.DeleteFunc(slices.Clone(had.Unsettled), isSettled), Lost: had.Lost})
 	}
 }
 
 // inheritChanges lists, in a state that is being adopted, the changes that only the local one has.
-func (c *Catalog) inheritChanges(local *Catalog) {
-	had, theirs := changes.get(c), changes.get(local)
+func (hist *shardHistory) inheritChanges(local *Catalog) {
+	had, theirs := changes.get(hist.parts), changes.get(local.state.parts)
 	lost := slices.Clone(had.GetLost())
 	for _, brought := range theirs.GetLost() {
 		if !slices.ContainsFunc(had.GetLost(), func(listed *tampv1.LostChange) bool { return sameChange(listed, brought) }) {
@@ -145,7 +145,7 @@ func (c *Catalog) inheritChanges(local *Catalog) {
 		lost = append(lost[:maxChanges-1], moreChanges)
 	}
 	if len(lost) > 0 {
-		changes.set(c, &wire.Changes{Lineage: had.GetLineage(), Unsettled: had.GetUnsettled(), Lost: lost})
+		changes.set(hist.parts, &wire.Changes{Lineage: had.GetLineage(), Unsettled: had.GetUnsettled(), Lost: lost})
 	}
 }
 
@@ -167,27 +167,27 @@ func changesAfter(all *wire.Changes, number uint64) (later []*tampv1.LostChange)
 }
 
 // lostChanges returns those of some tables, or all. Giving up forgets them, but for those of tables that still have ingests to salvage.
-func (c *Catalog) lostChanges(tables []string, giveUp bool) (asked []*tampv1.LostChange) {
-	had := changes.get(c)
+func (hist *shardHistory) lostChanges(tables []string, giveUp bool) (asked []*tampv1.LostChange) {
+	had := changes.get(hist.parts)
 	var kept []*tampv1.LostChange
 	for _, change := range had.GetLost() {
 		isAsked := len(tables) == 0 || slices.Contains(tables, change.Table)
 		if isAsked {
 			asked = append(asked, change)
 		}
-		if !isAsked || slices.ContainsFunc(salvage.get(c).GetLists(), func(l *wire.LostIngests) bool { return l.Spec.GetName() == change.Table }) {
+		if !isAsked || slices.ContainsFunc(salvage.get(hist.parts).GetLists(), func(l *wire.LostIngests) bool { return l.Spec.GetName() == change.Table }) {
 			kept = append(kept, change)
 		}
 	}
 	if giveUp && len(asked) > 0 {
-		changes.set(c, &wire.Changes{Lineage: had.Lineage, Unsettled: had.Unsettled, Lost: kept})
+		changes.set(hist.parts, &wire.Changes{Lineage: had.Lineage, Unsettled: had.Unsettled, Lost: kept})
 	}
 	return asked
 }
 
 // describeChange returns nil for a command that is no operator's change, or is acknowledged only once it is settled.
-func (c *Catalog) describeChange(cmd *wire.Command) *tampv1.LostChange {
-	if c.Level() < wire.Level4 || !c.HasStore() {
+func (ap *applier) describeChange(cmd *wire.Command) *tampv1.LostChange {
+	if ap.Level() < wire.Level4 || !ap.HasStore() {
 		return nil
 	}
 	var text string
@@ -207,11 +207,11 @@ func (c *Catalog) describeChange(cmd *wire.Command) *tampv1.LostChange {
 	case *wire.Command_Configure:
 		text = describeSettings(op.Configure.GetSettings())
 	case *wire.Command_AlterTable:
-		if t := c.peek(c.TableOf(cmd)); t != nil && !t.state.OnlyMovesCutoff(op.AlterTable) {
+		if t := ap.tables.peek(ap.tables.TableOf(cmd)); t != nil && !t.state.OnlyMovesCutoff(op.AlterTable) {
 			text = describeAlter(op.AlterTable)
 		}
 	case *wire.Command_DeleteRows:
-		if t, d := c.peek(c.TableOf(cmd)), op.DeleteRows.GetDeletion(); t != nil {
+		if t, d := ap.tables.peek(ap.tables.TableOf(cmd)), op.DeleteRows.GetDeletion(); t != nil {
 			open := &tampv1.Deletion{State: tampv1.DeletionState_DELETION_STATE_OPEN, Description: d.GetDescription(), Cells: table.CloneMessage(d.GetCells())}
 			return &tampv1.LostChange{Table: t.state.Spec.GetName(), Description: describeRemoval(open)}
 		}
@@ -270,6 +270,7 @@ func describeSettings(s *tampv1.Settings) string {
 		{s != nil && s.MendAfterMs != nil, fmt.Sprintf("a change of --mend-after to %d ms", s.GetMendAfterMs())},
 		{s.GetStore() != nil, "a change of the store's settings"},
 		{s.GetBlocked() != nil, "a change of which builds are blocked"},
+		{s.GetTemplates() != nil, "a change of the templates for new tables"},
 		{s != nil && s.BalancerPaused != nil, "a pause or the resuming of the balancer"},
 	})
 }

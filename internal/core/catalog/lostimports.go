@@ -17,17 +17,17 @@ const LostImport = "lost in a takeover"
 
 // awaitLostImports gives a state that is being adopted an unfinished import in each table of which the local one had imported more.
 // Otherwise readers would take it for whole, and its first write would shut out the import's repeat.
-func (c *Catalog) awaitLostImports(local *Catalog) {
-	if c.Level() < wire.Level4 {
+func (ap *applier) awaitLostImports(local *Catalog) {
+	if ap.Level() < wire.Level4 {
 		return
 	}
-	for lost := range local.TablesAfter(0) {
-		if lost.state.Dropped || lost.state.ImportedRuns == 0 || c.byName[lost.state.Spec.GetName()] != lost.state.TableID {
+	for lost := range local.state.tables.TablesAfter(0) {
+		if lost.state.Dropped || lost.state.ImportedRuns == 0 || ap.tables.byName[lost.state.Spec.GetName()] != lost.state.TableID {
 			continue
 		}
-		if t := c.peek(lost.state.TableID); t.Phase() == table.PhaseOpen && t.state.TakesImports() && t.state.ImportedRuns < lost.state.ImportedRuns {
-			t = c.table(t.state.TableID)
-			c.touch(t)
+		if t := ap.tables.peek(lost.state.TableID); t.Phase() == table.PhaseOpen && t.state.TakesImports() && t.state.ImportedRuns < lost.state.ImportedRuns {
+			t = ap.tables.table(t.state.TableID)
+			ap.touch(t)
 			t.state.Importing, t.state.ImportName, t.state.ImportBegan = true, LostImport, t.state.LastPosition
 		}
 	}

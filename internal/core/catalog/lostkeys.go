@@ -9,9 +9,9 @@ import "google.golang.org/protobuf/proto"
 
 // inheritKeys gives a state that is being adopted the keys that only the local one has, so that no repeat of a request
 // commits beside its salvage. It returns the local tokens under whose keys this history may have committed another ingest.
-func (c *Catalog) inheritKeys(local *Catalog) (contested map[Origin]bool) {
+func (ap *applier) inheritKeys(local *Catalog) (contested map[Origin]bool) {
 	contested = map[Origin]bool{}
-	keys, theirs := onceKeys.of(c), onceKeys.of(local)
+	keys, theirs := onceKeys.of(ap.parts), onceKeys.of(local.state.parts)
 	for _, claim := range theirs.claims {
 		id := tableKey{claim.Table, claim.Key}
 		from, had, gone := Origin{Incarnation: claim.Incarnation, Counter: claim.Counter}, keys.last[id], keys.forgotten[claim.Table]
@@ -23,12 +23,12 @@ func (c *Catalog) inheritKeys(local *Catalog) (contested map[Origin]bool) {
 			contested[from] = true
 		default:
 			claim = proto.CloneOf(claim)
-			claim.ClaimedMs = c.timeMs
+			claim.ClaimedMs = ap.timeMs
 			keys.add(claim)
 		}
 	}
 	for len(keys.claims) > maxClaimedKeys {
-		keys.forgetOld(c)
+		keys.forgetOld(ap.shardState)
 	}
 	return contested
 }

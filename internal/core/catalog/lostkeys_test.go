@@ -29,13 +29,13 @@ func TestARequestThatTwoHistoriesHeardIsNotAppliedTwiceByASalvage(t *testing.T) 
 			if head.do(head.coldStart(2)); repeated {
 				head.do(claim(head, 7))
 			}
-			head.inheritLost(loser.Catalog)
-			head.reincarnate(&wire.Reincarnate{Incarnation: 9}) // As the rest of a takeover does.
-			head.enterPhase(chainstate.Open)
+			head.applier.inheritLost(loser.Catalog)
+			head.applier.reincarnate(&wire.Reincarnate{Incarnation: 9}) // As the rest of a takeover does.
+			head.applier.enterPhase(chainstate.Open)
 			head.Catalog = reloaded(t, head.Catalog)
 
-			list := salvage.get(head.Catalog).Lists[0]
-			step := &wire.SalvageStep{Kind: wire.SalvageStep_KIND_FORECAST, List: list.Number, Terms: head.termsOf(list)}
+			list := salvage.get(head.state.parts).Lists[0]
+			step := &wire.SalvageStep{Kind: wire.SalvageStep_KIND_FORECAST, List: list.Number, Terms: head.applier.termsOf(list)}
 			did := head.do(&wire.Command{Op: &wire.Command_Salvage{Salvage: step}}).GetSalvage().GetDid()
 			if (did.GetLeft() == 1) != repeated || did.GetCommitted()+did.GetLeft() != 2 || did.GetCommitted() == 0 {
 				t.Errorf("a salvage would do %v", did)

@@ -29,47 +29,47 @@ const (
 )
 
 func init() {
-	register[*wire.Command_Tidy]((*wire.Command).GetTidy, command[uint64]{needs: (*Catalog).needsOfTidy, apply: (*Catalog).tidy})
+	register[*wire.Command_Tidy]((*wire.Command).GetTidy, command[uint64]{needs: (*lookahead).needsOfTidy, apply: (*applier).tidy})
 }
 
 // Tidying reports whether any table has.
-func (c *Catalog) Tidying() bool { return c.tidying.Len() > 0 }
+func (ts *tableSet) Tidying() bool { return ts.tidying.Len() > 0 }
 
 // dropCells empties whole cells, so no row that they hid can show again.
-func (c *Catalog) dropCells(t *Table, cells *tampv1.Cells) {
-	c.dropMarked(t, runstore.Mark{Cells: cells})
+func (ap *applier) dropCells(t *Table, cells *tampv1.Cells) {
+	ap.dropMarked(t, runstore.Mark{Cells: cells})
 }
 
-func (c *Catalog) dropMarked(t *Table, m runstore.Mark) {
+func (ap *applier) dropMarked(t *Table, m runstore.Mark) {
 	if t.state.Size.Runs == 0 {
 		return
 	}
-	c.cancelIn(t, func(s Span) bool { return s.In(m.Cells) })
+	ap.cancelIn(t, func(s Span) bool { return s.In(m.Cells) })
 	t.state.RunList.FlushAll() // A slab would go on counting from a run that is dropped.
 	m.Through, m.Next = t.state.LastPosition, runstore.FirstPlaceIn(m.Cells)
-	if holds := c.backups.InForce(); len(holds) > 0 {
+	if holds := ap.holds.backups.InForce(); len(holds) > 0 {
 		m.LastHold = holds[len(holds)-1].Number
 	}
-	if !t.Tidying() && c.tidyMark(t, &m, true) {
+	if !t.Tidying() && ap.tidyMark(t, &m, true) {
 		return
 	}
-	c.raiseVersion(t)
+	ap.raiseVersion(t)
 	t.history.restart(t.state.Version) // Nobody knows yet which cells have changed, so followers list again.
-	c.changeLog.note(t, ChangedWholly)
+	ap.changeLog.note(t, ChangedWholly)
 	t.state.RunList.Marks = append(slices.Clip(t.state.RunList.Marks), m)
 	t.noteMarks()
-	c.tidying.Insert(t.state.TableID)
+	ap.tables.tidying.Insert(t.state.TableID)
 }
 
 // NextTidy returns the next step of tidying among those that need no read, or nil.
-func (c *Catalog) NextTidy() (next *wire.Command) {
+func (rd *Reader) NextTidy() (next *wire.Command) {
 	const maxTried = 4
-	if c.tidyPaused.logging {
+	if rd.tables.tidyPaused.logging {
 		return nil
 	}
 	tried := 0
-	c.tidying.Scan(func(id TableID) bool {
-		if cmd := (&wire.Command{Op: &wire.Command_Tidy{Tidy: uint64(id)}}); c.ReadyFor(cmd.Step()) {
+	rd.tables.tidying.Scan(func(id TableID) bool {
+		if cmd := (&wire.Command{Op: &wire.Command_Tidy{Tidy: uint64(id)}}); rd.ahead.ReadyFor(cmd.Step()) {
 			next = cmd
 		}
 		tried++
@@ -79,39 +79,39 @@ func (c *Catalog) NextTidy() (next *wire.Command) {
 }
 
 // tidy spends what is left of the entry's budget on a table.
-func (c *Catalog) tidy(id uint64) *wire.Outcome {
-	t := c.table(TableID(id))
+func (ap *applier) tidy(id uint64) *wire.Outcome {
+	t := ap.tables.table(TableID(id))
 	if t == nil || !t.Tidying() {
 		return &wire.Outcome{}
 	}
-	c.touch(t)
-	c.tidyBudget = min(c.tidyBudget, tidyOldRunsPerEntry)
+	ap.touch(t)
+	ap.tables.tidyBudget = min(ap.tables.tidyBudget, tidyOldRunsPerEntry)
 	marks := slices.Clone(t.state.RunList.Marks)
-	for len(marks) > 0 && c.tidyMark(t, &marks[0], false) {
+	for len(marks) > 0 && ap.tidyMark(t, &marks[0], false) {
 		marks = marks[1:]
 	}
 	if t.state.RunList.Marks = marks; len(marks) == 0 {
 		t.state.Marked = table.MarkedRuns{}
-		c.tidying.Delete(t.state.TableID)
-		c.noteIfSpent(t)
+		ap.tables.tidying.Delete(t.state.TableID)
+		ap.noteIfSpent(t)
 	}
-	c.followKeepers(t, false)
+	ap.followKeepers(t, false)
 	return &wire.Outcome{}
 }
 
 // tidyMark makes garbage of a mark's runs while the budget lasts, and reports whether none is left.
 // If the runs are still listed, it also tells readers that they have gone.
-func (c *Catalog) tidyMark(t *Table, m *runstore.Mark, listed bool) (done bool) {
-	c.touch(t)
+func (ap *applier) tidyMark(t *Table, m *runstore.Mark, listed bool) (done bool) {
+	ap.touch(t)
 	for more := true; more; {
-		if c.tidyBudget <= 0 {
+		if ap.tables.tidyBudget <= 0 {
 			return false
 		}
 		var (
 			counter     runstore.PairCounter
 			first, last Place
 			files       uint64
-			packed      = c.tidied[:0]
+			packed      = ap.tidied[:0]
 		)
 		end := t.state.RunList.Stretch(m.Cells, m.Through, m.Next, func(run *Run) bool {
 			// The run that ends a step stays for now, but its pair with the one before goes.
@@ -123,28 +123,28 @@ func (c *Catalog) tidyMark(t *Table, m *runstore.Mark, listed bool) (done bool) 
 				first = run.Place
 			}
 			if listed && (len(packed) == 0 || run.Cell != last.Cell) {
-				c.raiseVersion(t)
-				c.noteChange(t, Span{Cell: run.Cell, First: run.Position, Last: m.Through})
+				ap.raiseVersion(t)
+				ap.noteChange(t, Span{Cell: run.Cell, First: run.Position, Last: m.Through})
 			}
 			last, packed = run.Place, append(packed, run.Record...)
 			files += run.Facts().Files
-			c.tidyBudget -= table.TidyCost(run.Facts().Files)
+			ap.tables.tidyBudget -= table.TidyCost(run.Facts().Files)
 			return true
 		})
-		c.tidied, m.Next, more = packed, Place{Cell: end.Next.Detached(), Position: end.Next.Position}, end.More
+		ap.tidied, m.Next, more = packed, Place{Cell: end.Next.Detached(), Position: end.Next.Position}, end.More
 		t.state.LowestWindow = min(t.state.LowestWindow, end.Window)
-		c.tidyBudget -= table.TidySeekCost
+		ap.tables.tidyBudget -= table.TidySeekCost
 		if len(packed) > 0 {
-			holds := c.backups.InForce()
+			holds := ap.holds.backups.InForce()
 			named, _ := table.FindHold(holds, m.LastHold+1)
 			gone := string(packed)
-			runs := c.leavingRuns.read(gone, holds[:named], nil)
-			c.discard(t, runs, m.Successor)
-			undoing.of(c).noteDrop(t, gone)
+			runs := ap.leavingRuns.read(gone, holds[:named], nil)
+			ap.discard(t, runs, m.Successor)
+			undoing.of(ap.parts).noteDrop(t, gone)
 			t.state.RunList.Splice(first, last, "")
-			c.noteDropped(t, gone)
+			ap.noteDropped(t, gone)
 			runs.OverlaidRows = counter.OverlaidRows
-			c.setSize(t, t.state.Size.Minus(runs.Size), t.state.Pairs-counter.Pairs)
+			ap.tables.setSize(t, t.state.Size.Minus(runs.Size), t.state.Pairs-counter.Pairs)
 			if !listed {
 				t.state.Marked.Tidied = t.state.Marked.Tidied.Plus(table.RunTally{Size: runs.Size, Pairs: counter.Pairs})
 			}
@@ -153,7 +153,7 @@ func (c *Catalog) tidyMark(t *Table, m *runstore.Mark, listed bool) (done bool) 
 	return true
 }
 
-func (c *Catalog) loadMarks(t *Table, marks []*wire.SavedMark) {
+func (ts *tableSet) loadMarks(t *Table, marks []*wire.SavedMark) {
 	for _, saved := range marks {
 		r := runstore.NewReader(string(saved.GetPlaces()))
 		t.state.RunList.Marks = append(t.state.RunList.Marks, runstore.Mark{
@@ -163,6 +163,6 @@ func (c *Catalog) loadMarks(t *Table, marks []*wire.SavedMark) {
 	}
 	if t.Tidying() {
 		t.noteMarks()
-		c.tidying.Insert(t.state.TableID)
+		ts.tidying.Insert(t.state.TableID)
 	}
 }

@@ -16,9 +16,9 @@ import (
 
 // finishTidying returns the longest time that an entry took.
 func (c *backedUp) finishTidying() (longest time.Duration) {
-	for c.Tidying() {
+	for c.Reader().Tidying() {
 		start := time.Now()
-		c.Apply(&wire.Entry{Commands: []*wire.Command{c.NextTidy()}})
+		c.Apply(&wire.Entry{Commands: []*wire.Command{c.Reader().NextTidy()}})
 		longest = max(longest, time.Since(start))
 	}
 	return longest
@@ -63,7 +63,7 @@ func TestMarkedRunsAreGoneAtOnceAndBecomeGarbageOnce(t *testing.T) {
 		c, random := newBackedUp(), rand.New(rand.NewPCG(seed, 0))
 		anyCell := func() Cell { return Cell{Partition: fmt.Sprint(random.IntN(600)), Window: random.Int64N(3)} }
 		live, backedUp, all := map[string]Cell{}, map[string]bool{}, 0
-		follower := c.Follow(c.Table("t"), table.Cursor{})
+		follower := c.Reader().Follow(c.Reader().Table("t"), table.Cursor{})
 		for step := range uint64(24) {
 			cells := make([]Cell, 1500)
 			for i := range cells {
@@ -95,23 +95,23 @@ func TestMarkedRunsAreGoneAtOnceAndBecomeGarbageOnce(t *testing.T) {
 			if listed, _ := liveIn(c.Catalog); !slices.Equal(slices.Sorted(maps.Keys(listed)), slices.Sorted(maps.Keys(live))) {
 				t.Fatalf("seed %d, step %d: %d files are listed, not %d", seed, step, len(listed), len(live))
 			}
-			checkTotals(t, c.Table("t"))
-			if follower = c.Follow(c.Table("t"), follower.Cursor); c.Tidying() {
+			checkTotals(t, c.Reader().Table("t"))
+			if follower = c.Reader().Follow(c.Reader().Table("t"), follower.Cursor); c.Reader().Tidying() {
 				marked++
 				if step%2 == 0 {
 					c.Catalog = reloaded(t, c.Catalog)
-					checkTotals(t, c.Table("t"))
+					checkTotals(t, c.Reader().Table("t"))
 				}
-				if known := len(slices.Collect(c.Table("t").Known)); known != all || (len(commands) > 4 && follower.ChangesOnly) {
+				if known := len(slices.Collect(c.Reader().Table("t").Known)); known != all || (len(commands) > 4 && follower.ChangesOnly) {
 					t.Fatalf("seed %d, step %d: the sweep knows %d files of %d, or a follower was not told", seed, step, known, all)
 				}
 			}
 		}
-		version := c.Table("t").state.Version
+		version := c.Reader().Table("t").state.Version
 		c.finishTidying()
 		maps.DeleteFunc(backedUp, func(path string, _ bool) bool { _, isLive := live[path]; return isLive })
 		want := gauges{files: int64(len(live)), kept: int64(len(backedUp)), garbage: int64(all - len(live) - len(backedUp))}
-		if got := reloaded(t, c.Catalog).gauges; got.files != want.files || got.kept != want.kept || got.garbage != want.garbage || c.Table("t").state.Version != version {
+		if got := reloaded(t, c.Catalog).state.gauges; got.files != want.files || got.kept != want.kept || got.garbage != want.garbage || c.Reader().Table("t").state.Version != version {
 			t.Fatalf("seed %d: the catalog has %+v, not %+v, or tidying made a version", seed, got, want)
 		}
 	}
@@ -127,10 +127,10 @@ func TestNoJobTakesAMarkedRunAndADroppedTableWaitsForItsMark(t *testing.T) {
 	running := c.beginJob([]Position{runs - 3, runs - 2})
 	grant := &wire.Command{Op: &wire.Command_Grant{Grant: &wire.Grant{Table: rules.MaxShards, Positions: []uint64{runs - 1, runs}}}}
 	outcomes := c.Apply(&wire.Entry{Commands: []*wire.Command{dropOf(c, &tampv1.Cells{}), running, grant}})
-	if outcomes[1].GetVerdict().GetKind() != tampv1.VerdictKind_VERDICT_KIND_LATE || outcomes[2].GetLease() != nil || !c.Tidying() {
+	if outcomes[1].GetVerdict().GetKind() != tampv1.VerdictKind_VERDICT_KIND_LATE || outcomes[2].GetLease() != nil || !c.Reader().Tidying() {
 		t.Fatalf("under a mark, a result got %v and a grant %v", outcomes[1], outcomes[2])
 	}
-	checkTotals(t, c.Table("t"))
+	checkTotals(t, c.Reader().Table("t"))
 	ifEmpty := &wire.Command{Op: &wire.Command_DropTable{DropTable: &tampv1.DropTableRequest{Table: "t", Id: rules.MaxShards, IfEmpty: true}}}
 	if refusal := c.Apply(&wire.Entry{Commands: []*wire.Command{ifEmpty}})[0].GetRefusal(); refusal.GetCode() != tampv1.RefusalCode_REFUSAL_CODE_THROTTLED {
 		t.Fatalf("under a mark, a drop of an empty table got %v", refusal)
@@ -138,8 +138,8 @@ func TestNoJobTakesAMarkedRunAndADroppedTableWaitsForItsMark(t *testing.T) {
 	c.do(&wire.Command{Op: &wire.Command_DropTable{DropTable: &tampv1.DropTableRequest{Table: "t", Id: rules.MaxShards}}})
 	c.Catalog = reloaded(t, c.Catalog)
 	c.finishTidying()
-	if c.GarbageFiles() != runs || c.spent.Len() > 0 || c.Check() != nil {
-		t.Errorf("%d of %d files are garbage, or the table is spent (%v)", c.GarbageFiles(), runs, c.Check())
+	if c.Reader().GarbageFiles() != runs || c.state.tables.spent.Len() > 0 || c.Reader().Check() != nil {
+		t.Errorf("%d of %d files are garbage, or the table is spent (%v)", c.Reader().GarbageFiles(), runs, c.Reader().Check())
 	}
 }
 
@@ -159,11 +159,11 @@ func TestACutoffSearchesThePartitionsOnlyIfItPassesAWindow(t *testing.T) {
 		move := dropOf(c, nil)
 		move.GetAlterTable().Retention = &tampv1.Retention{Seconds: 1, Cutoff: step.cutoff}
 		c.do(move)
-		searches := c.Tidying()
+		searches := c.Reader().Tidying()
 		c.Catalog = reloaded(t, c.Catalog)
 		c.finishTidying()
-		if left := c.Table("t").state.Size.Runs; searches != step.searches || left != step.left || c.Check() != nil {
-			t.Errorf("at cutoff %d, searching is %v and %d runs are left (%v)", step.cutoff, searches, left, c.Check())
+		if left := c.Reader().Table("t").state.Size.Runs; searches != step.searches || left != step.left || c.Reader().Check() != nil {
+			t.Errorf("at cutoff %d, searching is %v and %d runs are left (%v)", step.cutoff, searches, left, c.Reader().Check())
 		}
 	}
 }
@@ -211,12 +211,12 @@ func TestTheFirstRunAfterAMarkOverlaysNothing(t *testing.T) {
 	c.fill(runs, runs)
 	req, _ := c.ingestInto([]Cell{{}})
 	c.do(dropOf(c, &tampv1.Cells{}), commitOf(req))
-	if !c.Tidying() {
+	if !c.Reader().Tidying() {
 		t.Fatal("the drop left no mark")
 	}
 	c.Catalog = reloaded(t, c.Catalog)
 	c.finishTidying()
-	if info := c.Table("t").Info(); info.GetRuns() != 1 || info.GetOverlaidRows() != 0 {
+	if info := c.Reader().Table("t").Info(); info.GetRuns() != 1 || info.GetOverlaidRows() != 0 {
 		t.Errorf("%d runs are left, with %d overlaid rows", info.GetRuns(), info.GetOverlaidRows())
 	}
 }

@@ -35,7 +35,7 @@ type Merge struct {
 
 func init() {
 	register[*wire.Command_MergeStep]((*wire.Command).GetMergeStep, command[*wire.MergeStep]{
-		needs: (*Catalog).needsOfMergeStep, work: (*Catalog).workOfMergeStep, apply: (*Catalog).mergeStep,
+		needs: (*lookahead).needsOfMergeStep, work: (*lookahead).workOfMergeStep, apply: (*applier).mergeStep,
 	})
 }
 
@@ -89,16 +89,16 @@ func (m *Merge) placeOfPack(j *Job, outputs int) Place {
 }
 
 // Merges returns the merges in parts, oldest first.
-func (c *Catalog) Merges() []*Merge { return c.merges.Values() }
+func (jb *jobBoard) Merges() []*Merge { return jb.merges.Values() }
 
 // Merge returns the merge with this id, or nil.
-func (c *Catalog) Merge(id JobID) *Merge {
-	m, _ := c.merges.Get(id)
+func (jb *jobBoard) Merge(id JobID) *Merge {
+	m, _ := jb.merges.Get(id)
 	return m
 }
 
 // startMerge returns nil unless the runs at the positions are live, unreserved and adjacent.
-func (c *Catalog) startMerge(t *Table, cell Cell, positions []Position, first *wire.MergeRound) *Merge {
+func (jb *jobBoard) startMerge(t *Table, cell Cell, positions []Position, first *wire.MergeRound) *Merge {
 	if len(positions) == 0 {
 		return nil
 	}
@@ -113,12 +113,12 @@ func (c *Catalog) startMerge(t *Table, cell Cell, positions []Position, first *w
 	if !slices.EqualFunc(runs, positions, func(run Run, position Position) bool { return run.Position == position && !t.reserved.Has(position) }) {
 		return nil
 	}
-	c.lastJob++
+	jb.lastJob++
 	saved := &wire.SavedMerge{
-		Id: uint64(c.lastJob), Table: uint64(t.state.TableID), Partition: cell.Partition, Window: cell.Window, Positions: wire.Convert[uint64](positions),
+		Id: uint64(jb.lastJob), Table: uint64(t.state.TableID), Partition: cell.Partition, Window: cell.Window, Positions: wire.Convert[uint64](positions),
 		FirstNumber: runs[0].Facts().First, MayDropTombstones: holdsOldest && t.NewestWins(),
 		Purge: first.GetPurge(), MayCut: first.GetMayCut(), Rewrite: first.GetRewrite(),
-		MaySlice: first.GetMaySlice() && c.Level() >= wire.Level5,
+		MaySlice: first.GetMaySlice() && jb.Level() >= wire.Level5,
 	}
 	var probe runstore.Probe
 	for i := range runs {
@@ -126,40 +126,40 @@ func (c *Catalog) startMerge(t *Table, cell Cell, positions []Position, first *w
 		probe.See(&runs[i], new(runs[i].Facts()))
 	}
 	saved.Probes = saved.MayDropTombstones && probe.Probed()
-	return c.addMerge(t, saved)
+	return jb.addMerge(t, saved)
 }
 
-func (c *Catalog) addMerge(t *Table, saved *wire.SavedMerge) *Merge {
+func (jb *jobBoard) addMerge(t *Table, saved *wire.SavedMerge) *Merge {
 	m := &Merge{Table: t, saved: saved}
-	c.merges.Set(m.ID(), m)
+	jb.merges.Set(m.ID(), m)
 	t.merges = append(t.merges, m)
-	c.hold(t, wire.Convert[Position](saved.GetPositions()))
+	jb.hold(t, wire.Convert[Position](saved.GetPositions()))
 	return m
 }
 
 // grantFirstPart starts a merge, and returns the part that the grant is for. The others wait.
-func (c *Catalog) grantFirstPart(t *Table, cell Cell, g *wire.Grant) *Job {
-	m := c.startMerge(t, cell, wire.Convert[Position](g.GetPositions()), g.GetRound())
-	if m == nil || !c.startRound(m, g.GetRound()) {
+func (ap *applier) grantFirstPart(t *Table, cell Cell, g *wire.Grant) *Job {
+	m := ap.jobs.startMerge(t, cell, wire.Convert[Position](g.GetPositions()), g.GetRound())
+	if m == nil || !ap.startRound(m, g.GetRound()) {
 		return nil
 	}
 	for _, j := range m.jobs[1:] {
-		c.wait(j)
+		ap.jobs.wait(j)
 	}
 	return m.jobs[0]
 }
 
-func (c *Catalog) mergeStep(step *wire.MergeStep) *wire.Outcome {
-	m, t := c.Merge(JobID(step.GetMerge())), c.table(TableID(step.GetTable()))
+func (ap *applier) mergeStep(step *wire.MergeStep) *wire.Outcome {
+	m, t := ap.jobs.Merge(JobID(step.GetMerge())), ap.tables.table(TableID(step.GetTable()))
 	if step.GetMerge() == 0 && t != nil && t.Merging() && !t.state.Spec.GetPolicy().GetOwnPlanner() {
-		m = c.startMerge(t, Cell{Partition: step.GetPartition(), Window: step.GetWindow()}, wire.Convert[Position](step.GetPositions()), step.GetRound())
+		m = ap.jobs.startMerge(t, Cell{Partition: step.GetPartition(), Window: step.GetWindow()}, wire.Convert[Position](step.GetPositions()), step.GetRound())
 	}
 	if m == nil || !m.BetweenRounds() || (step.GetMerge() != 0 && step.GetRound().GetNumber() != m.saved.GetRounds()) {
 		return NoJob()
 	}
-	if c.startRound(m, step.GetRound()) {
+	if ap.startRound(m, step.GetRound()) {
 		for _, j := range m.jobs {
-			c.wait(j)
+			ap.jobs.wait(j)
 		}
 	}
 	return &wire.Outcome{}
@@ -167,16 +167,16 @@ func (c *Catalog) mergeStep(step *wire.MergeStep) *wire.Outcome {
 
 // startRound makes a round's jobs, and reports whether the merge goes on. A round without parts finishes it, and one
 // whose parts are not sound gives it up.
-func (c *Catalog) startRound(m *Merge, round *wire.MergeRound) bool {
+func (ap *applier) startRound(m *Merge, round *wire.MergeRound) bool {
 	parts := round.GetParts()
 	if len(parts) == 0 {
-		c.finishMerge(m)
+		ap.finishMerge(m)
 		return false
 	}
-	drafts := c.drafts(m)
+	drafts := ap.drafts(m)
 	for i, part := range parts {
-		if (i > 0 && !inOrder(parts[i-1], part, drafts)) || !c.addJobsOf(m, part, drafts) {
-			c.giveUp(m)
+		if (i > 0 && !inOrder(parts[i-1], part, drafts)) || !ap.addJobsOf(m, part, drafts) {
+			ap.giveUp(m)
 			return false
 		}
 	}
@@ -194,25 +194,25 @@ func inOrder(a, b *wire.Part, drafts []draft) bool {
 }
 
 // addJobsOf makes the job or the slices of a round's part, and reports whether the part is sound.
-func (c *Catalog) addJobsOf(m *Merge, part *wire.Part, drafts []draft) bool {
-	if len(part.GetLifts()) > 0 && (c.Level() < wire.Level5 || !m.mayLift(part)) || len(m.jobs) > 0 && m.jobs[0].lifts() {
+func (ap *applier) addJobsOf(m *Merge, part *wire.Part, drafts []draft) bool {
+	if len(part.GetLifts()) > 0 && (ap.Level() < wire.Level5 || !m.mayLift(part)) || len(m.jobs) > 0 && m.jobs[0].lifts() {
 		return false
 	}
-	if namesFiles(part) && !c.mayNameFiles(m, part) {
+	if namesFiles(part) && !ap.mayNameFiles(m, part) {
 		return false
 	}
-	if c.isSliced(part) {
-		return c.addSlicedPack(m, part, drafts)
+	if ap.isSliced(part) {
+		return ap.addSlicedPack(m, part, drafts)
 	}
-	return part.GetSlice() == nil && c.addPart(m, c.lastJob+1, part, drafts) != nil
+	return part.GetSlice() == nil && ap.addPart(m, ap.jobs.lastJob+1, part, drafts) != nil
 }
 
 // addPart makes the job of a part, or returns nil if the part is not sound.
-func (c *Catalog) addPart(m *Merge, id JobID, part *wire.Part, drafts []draft) *Job {
+func (ap *applier) addPart(m *Merge, id JobID, part *wire.Part, drafts []draft) *Job {
 	j := m.newPart(id, part, drafts)
 	if j != nil {
 		m.jobs = append(m.jobs, j)
-		c.addJob(j)
+		ap.addJob(j)
 	}
 	return j
 }
@@ -267,7 +267,7 @@ func filesOfPart(part *wire.Part, drafts []draft) string {
 }
 
 // spanChangedBy returns the runs that a part's commit packs again.
-func (c *Catalog) spanChangedBy(j *Job) Span {
+func (ss *shardState) spanChangedBy(j *Job) Span {
 	if j.part.GetPosition() != 0 {
 		return j.spans[0]
 	}
@@ -284,9 +284,9 @@ func (m *Merge) dropPart(j *Job) {
 }
 
 // commitPart takes an ended part's inputs out of their runs, and puts its outputs in.
-func (c *Catalog) commitPart(j *Job, output Place, outputs []File) {
-	m, changed := j.merge, c.spanChangedBy(j)
-	edits := c.editsIn(j.Table, changed)
+func (ap *applier) commitPart(j *Job, output Place, outputs []File) {
+	m, changed := j.merge, ap.spanChangedBy(j)
+	edits := ap.editsIn(j.Table, changed)
 	at := func(position Position) int {
 		return slices.IndexFunc(edits, func(e edit) bool { return e.Position == position })
 	}
@@ -308,16 +308,16 @@ func (c *Catalog) commitPart(j *Job, output Place, outputs []File) {
 		}
 	}
 	target.Inserts = outputs
-	c.noteFolded(j, &target.facts)
-	c.saveEdits(m.Table, changed, edits)
+	ap.noteFolded(j, &target.facts)
+	ap.saveEdits(m.Table, changed, edits)
 	if m.BetweenRounds() {
-		c.observer.RoundEnded(m)
+		ap.observer.RoundEnded(m)
 	}
 }
 
 // finishMerge moves each run into the one before it, where no files of theirs overlap, and ends the merge.
-func (c *Catalog) finishMerge(m *Merge) {
-	drafts, moved := c.drafts(m), false
+func (ap *applier) finishMerge(m *Merge) {
+	drafts, moved := ap.drafts(m), false
 	for target, i := 0, 1; i < len(drafts); i++ {
 		if !m.Table.Fenced(Span{Cell: drafts[i].Cell, First: drafts[target].Position, Last: drafts[i].Position}) && drafts[target].absorb(&drafts[i], m.Table.state.Spec.SplitsKeys()) {
 			moved = true
@@ -330,43 +330,43 @@ func (c *Catalog) finishMerge(m *Merge) {
 		for i, d := range drafts {
 			edits[i] = edit{Place: d.Place, Edit: runstore.Edit{Inserts: d.files}, facts: d.facts}
 		}
-		c.saveEdits(m.Table, m.Span(), edits)
+		ap.saveEdits(m.Table, m.Span(), edits)
 	}
-	c.giveUp(m)
+	ap.giveUp(m)
 }
 
 // giveUp ends a merge, and keeps what its parts have listed. The outputs of slices that wait for a swap become orphans.
-func (c *Catalog) giveUp(m *Merge) {
+func (ap *applier) giveUp(m *Merge) {
 	if m.hasStaged() {
-		c.suspects.Insert(m.Table.state.TableID)
+		ap.tables.suspects.Insert(m.Table.state.TableID)
 	}
 	for _, j := range slices.Clone(m.jobs) {
-		c.closeAttempt(j)
-		c.endJob(j)
+		ap.closeAttempt(j)
+		ap.endJob(j)
 	}
 	t := m.Table
 	for _, position := range m.saved.GetPositions() {
 		t.reserved.Set(Position(position), false)
 	}
-	c.merges.Delete(m.ID())
+	ap.jobs.merges.Delete(m.ID())
 	t.merges = slices.DeleteFunc(t.merges, func(other *Merge) bool { return other == m })
-	c.reportFreed(t, m.Span())
+	ap.reportFreed(t, m.Span())
 }
 
-func (c *Catalog) saveMerges() (saved []*wire.SavedMerge) {
-	for _, m := range c.Merges() {
+func (st *Storage) saveMerges() (saved []*wire.SavedMerge) {
+	for _, m := range st.jobs.Merges() {
 		saved = append(saved, table.CloneMessage(m.saved))
 	}
 	return saved
 }
 
-func (c *Catalog) loadMerges(merges []*wire.SavedMerge) error {
+func (ld *loader) loadMerges(merges []*wire.SavedMerge) error {
 	for _, saved := range merges {
-		t := c.table(TableID(saved.GetTable()))
+		t := ld.tables.table(TableID(saved.GetTable()))
 		if t == nil || len(saved.GetPositions()) == 0 || slices.ContainsFunc(wire.Convert[Position](saved.GetPositions()), t.reserved.Has) {
 			return fmt.Errorf("merge %d holds runs that it cannot", saved.GetId())
 		}
-		c.addMerge(t, saved)
+		ld.jobs.addMerge(t, saved)
 	}
 	return nil
 }

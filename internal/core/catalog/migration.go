@@ -21,65 +21,65 @@ var (
 
 func init() {
 	register[*wire.Command_Migration]((*wire.Command).GetMigration, command[*wire.MigrationStep]{
-		check: unchecked[*wire.MigrationStep], apply: (*Catalog).migrationStep,
+		check: unchecked[*wire.MigrationStep], apply: (*applier).migrationStep,
 	})
 }
 
 // Inheritance is nil unless the shard has yet to read an earlier release's records. It must not be changed.
-func (c *Catalog) Inheritance() *wire.Inheritance { return inheritance.get(c) }
+func (hist *shardHistory) Inheritance() *wire.Inheritance { return inheritance.get(hist.parts) }
 
-func (c *Catalog) setForgetful(forgetful bool) {
-	if had := c.Inheritance(); had != nil {
-		inheritance.set(c, &wire.Inheritance{Packed: had.GetPacked(), Forgetful: forgetful})
+func (hist *shardHistory) setForgetful(forgetful bool) {
+	if had := hist.Inheritance(); had != nil {
+		inheritance.set(hist.parts, &wire.Inheritance{Packed: had.GetPacked(), Forgetful: forgetful})
 	}
 }
 
 // refuseWhileForgetful keeps writes from a table whose export the shard has forgotten. Its loss of history has closed every lease.
-func (c *Catalog) refuseWhileForgetful() *wire.Outcome {
-	if !c.Inheritance().GetForgetful() {
+func (hist *shardHistory) refuseWhileForgetful() *wire.Outcome {
+	if !hist.Inheritance().GetForgetful() {
 		return nil
 	}
 	return wire.Throttle(phaseRetryMs, `after a restore or a takeover, the shard must first read which tables an earlier release exported: if this lasts, see "tamp status"`)
 }
 
-func (c *Catalog) migrationStep(step *wire.MigrationStep) *wire.Outcome {
-	if c.chain.Phase() != chainstate.Migrating || step.GetTenure() != c.chain.GetTenure() {
-		return &wire.Outcome{Chain: c.chain.Chain}
+func (ap *applier) migrationStep(step *wire.MigrationStep) *wire.Outcome {
+	if ap.history.chain.Phase() != chainstate.Migrating || step.GetTenure() != ap.history.chain.GetTenure() {
+		return &wire.Outcome{Chain: ap.history.chain.Chain}
 	}
-	c.chain = c.chain.HoldUp(step.GetHeldUp())
+	ap.history.chain = ap.history.chain.HoldUp(step.GetHeldUp())
 	if records := step.GetRecords(); records != nil {
-		c.recall(records)
-		c.setForgetful(false)
+		ap.recall(records)
+		ap.history.setForgetful(false)
 	}
 	if step.GetLast() {
-		c.adoptOldBackups(step.GetRecords().GetBackups())
+		ap.holds.adoptOldBackups(step.GetRecords().GetBackups())
 		if claims := step.GetRecords().GetClaims(); len(claims) > 0 {
-			oldClaims.set(c, &wire.OldClaims{List: claims})
+			oldClaims.set(ap.parts, &wire.OldClaims{List: claims})
 		}
-		inheritance.set(c, nil)
-		c.enterPhase(chainstate.Open)
+		inheritance.set(ap.parts, nil)
+		ap.enterPhase(chainstate.Open)
 	}
-	return &wire.Outcome{Chain: c.chain.Chain}
+	return &wire.Outcome{Chain: ap.history.chain.Chain}
 }
 
 // recall marks again the exports and revocations that a loss of history has undone.
-func (c *Catalog) recall(records *wire.OldRecords) {
+func (ap *applier) recall(records *wire.OldRecords) {
 	for _, id := range records.GetExportedTables() {
 		// Once it has taken writes again, an operator may have ended the export.
-		if t := c.table(TableID(id)); t != nil && !t.state.Dropped && !t.state.Exported && c.Inheritance().GetForgetful() {
-			c.touch(t)
+		if t := ap.tables.table(TableID(id)); t != nil && !t.state.Dropped && !t.state.Exported && ap.history.Inheritance().GetForgetful() {
+			ap.touch(t)
 			t.state.DeletingPaused, t.state.Exported = true, true
 			t.state.Revision++
-			c.epoch++
+			ap.leases.cacheVersion++
 		}
 	}
 	for _, digest := range records.GetRevokedDigests() {
-		c.credentials.RevokeDigest(digest)
+		ap.credentials.RevokeDigest(digest)
 	}
 }
 
-func (c *Catalog) adoptOldBackups(found []*wire.BackupHold) {
-	b, number := c.backups.Change(), uint64(0)
+func (hs *holdSet) adoptOldBackups(found []*wire.BackupHold) {
+	b, number := hs.backups.Change(), uint64(0)
 	for _, old := range found {
 		i := slices.IndexFunc(b.Holds, func(h *wire.BackupHold) bool { return h.Cluster == old.Cluster && h.Id == old.Id })
 		if i < 0 {
@@ -87,25 +87,25 @@ func (c *Catalog) adoptOldBackups(found []*wire.BackupHold) {
 			b.Holds = slices.Insert(b.Holds, i, &wire.BackupHold{Cluster: old.Cluster, Id: old.Id, Number: number, OldLayout: true})
 		}
 		b.Holds[i].State = old.State
-		if c.shard == BackupShard {
+		if hs.shard == BackupShard {
 			b.Holds[i].Uses, b.LastId = old.Uses, max(b.LastId, old.Id)
 		}
 	}
 }
 
 // endOldExport follows an operator's word that nothing needs a table's export, which covers those of related clusters.
-func (c *Catalog) endOldExport(t *Table) {
+func (hs *holdSet) endOldExport(t *Table) {
 	ofTable := func(claim *wire.OldClaim) bool { return TableID(claim.GetTable()) == t.state.TableID }
-	if list := oldClaims.get(c).GetList(); slices.ContainsFunc(list, ofTable) {
-		oldClaims.set(c, &wire.OldClaims{List: slices.DeleteFunc(slices.Clone(list), ofTable)})
+	if list := oldClaims.get(hs.parts).GetList(); slices.ContainsFunc(list, ofTable) {
+		oldClaims.set(hs.parts, &wire.OldClaims{List: slices.DeleteFunc(slices.Clone(list), ofTable)})
 	}
 }
 
 // oldClaimOn returns the claim in force that reaches furthest into a table's files, or nil.
-func (c *Catalog) oldClaimOn(table TableID) (furthest *wire.OldClaim) {
-	for _, claim := range oldClaims.get(c).GetList() {
+func (hs *holdSet) oldClaimOn(table TableID) (furthest *wire.OldClaim) {
+	for _, claim := range oldClaims.get(hs.parts).GetList() {
 		itsBackup := func(h *wire.BackupHold) bool { return h.Cluster == claim.Cluster && h.Id == claim.Backup }
-		if (furthest == nil || claim.Through > furthest.Through) && (TableID(claim.Table) == table || claim.Table == 0 && slices.ContainsFunc(c.backups.Holds, itsBackup)) {
+		if (furthest == nil || claim.Through > furthest.Through) && (TableID(claim.Table) == table || claim.Table == 0 && slices.ContainsFunc(hs.backups.Holds, itsBackup)) {
 			furthest = claim
 		}
 	}

@@ -36,7 +36,7 @@ func TestNoOrphanIsSweptThatAnOldClaimMayName(t *testing.T) {
 	} {
 		applyLines(t, c, step.command)
 		c = reloaded(t, c)
-		if got := collect.NewSweep(c.Sweep([]TableID{64})).Orphans(paths); !slices.Equal(got, step.orphans) {
+		if got := collect.NewSweep(c.Reader().Sweep([]TableID{64})).Orphans(paths); !slices.Equal(got, step.orphans) {
 			t.Errorf("after %s the orphans are %v", step.command, got)
 		}
 	}
@@ -46,13 +46,13 @@ func TestAShardThatLosesHistoryBeforeItsMigrationTakesNoWriteUntilItHasReadTheEx
 	t.Parallel()
 	c := migrating(t)
 	applyLines(t, c, `reincarnate {incarnation: 2}`)
-	c.enterPhase(chainstate.Migrating) // As a takeover does.
-	if c = reloaded(t, c); c.RefuseWrite() == nil {
+	c.applier.enterPhase(chainstate.Migrating) // As a takeover does.
+	if c = reloaded(t, c); c.Reader().RefuseWrite() == nil {
 		t.Error("it takes writes")
 	}
-	applyLines(t, c, fmt.Sprintf(`migration {tenure: %d records {exported_tables: 64}}`, c.Chain().GetTenure()))
-	if c.RefuseWrite() != nil || c.Table("t").Phase() != table.PhaseExported || c.Chain().Phase() != chainstate.Migrating {
-		t.Errorf("it refuses with %v, has the table %v, and the chain %v", c.RefuseWrite(), c.Table("t").Info(), c.Chain())
+	applyLines(t, c, fmt.Sprintf(`migration {tenure: %d records {exported_tables: 64}}`, c.Reader().Chain().GetTenure()))
+	if c.Reader().RefuseWrite() != nil || c.Reader().Table("t").Phase() != table.PhaseExported || c.Reader().Chain().Phase() != chainstate.Migrating {
+		t.Errorf("it refuses with %v, has the table %v, and the chain %v", c.Reader().RefuseWrite(), c.Reader().Table("t").Info(), c.Reader().Chain())
 	}
 }
 
@@ -60,11 +60,11 @@ func TestAShardThatLosesHistoryBeforeItsMigrationTakesNoWriteUntilItHasReadTheEx
 func TestAMigratingShardThatHearsOfAnotherStoreWaitsForItsTakeover(t *testing.T) {
 	t.Parallel()
 	c := migrating(t)
-	record := table.CloneMessage(c.Cluster())
+	record := table.CloneMessage(c.Reader().Cluster())
 	record.Version, record.Settings.Store.Endpoint = record.Version+1, "https://copy.invalid"
 	applyOne(c, &wire.Command{Op: &wire.Command_CopyCluster{CopyCluster: record}})
-	applyLines(t, c, fmt.Sprintf(`migration {tenure: %d last: true}`, c.Chain().GetTenure()))
-	if phase := c.Chain().Phase(); phase != chainstate.AwaitingTakeover {
+	applyLines(t, c, fmt.Sprintf(`migration {tenure: %d last: true}`, c.Reader().Chain().GetTenure()))
+	if phase := c.Reader().Chain().Phase(); phase != chainstate.AwaitingTakeover {
 		t.Errorf("it is in %v", phase)
 	}
 }

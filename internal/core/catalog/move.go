@@ -27,52 +27,52 @@ import (
 var lastMove = registerRecord[wire.LeftStore]("last move", nil)
 
 // Fenced reports whether no table may gain a file, for the reason in fencedReason.
-func (c *Catalog) Fenced() bool { return cluster.Fenced(c.Settings()) }
+func (sh *shared) Fenced() bool { return cluster.Fenced(sh.Settings()) }
 
 const fencedReason = "the store is being moved, and the new one would lack these files"
 
 // leaveStore follows a change of the settings' store from this one.
-func (c *Catalog) leaveStore(old *tampv1.Store) {
-	c.endUploads() // Their holders upload to the old store, where nobody would find the files.
-	if c.chain.GetStore() == nil {
-		c.chain = c.chain.Leaving(old)
+func (ap *applier) leaveStore(old *tampv1.Store) {
+	ap.endUploads() // Their holders upload to the old store, where nobody would find the files.
+	if ap.history.chain.GetStore() == nil {
+		ap.history.chain = ap.history.chain.Leaving(old)
 	}
-	c.followMove()
+	ap.followMove()
 }
 
 // followMove takes the next step of a move, if one is under way. A shard that may not ship stays where it is until it may, or until a takeover.
-func (c *Catalog) followMove() {
-	stage, old := c.chain.GetStage(), c.chain.GetStore()
-	switch gone := c.Settings().GetStoreMove().GetOldStoreGone(); {
-	case old == nil || c.chain.GetRival() != nil:
+func (ap *applier) followMove() {
+	stage, old := ap.history.chain.GetStage(), ap.history.chain.GetStore()
+	switch gone := ap.Settings().GetStoreMove().GetOldStoreGone(); {
+	case old == nil || ap.history.chain.GetRival() != nil:
 	// A shard that has yet to arrive in a store seals that once it has, unless it is gone.
 	case gone && (stage == chainstate.Open || stage == chainstate.Sealed || stage == chainstate.Arriving):
-		if last := c.chain.LastNamed(); last != "" {
-			c.changeRecovery(func(r *wire.Recovery) { r.Left = &wire.LeftStore{Store: old, Link: last} })
+		if last := ap.history.chain.LastNamed(); last != "" {
+			ap.history.changeRecovery(func(r *wire.Recovery) { r.Left = &wire.LeftStore{Store: old, Link: last} })
 		}
-		c.spareUploads()
-		c.arrive()
+		ap.history.spareUploads()
+		ap.arrive()
 	case stage == chainstate.Open:
-		c.enterPhase(chainstate.Sealed)
+		ap.enterPhase(chainstate.Sealed)
 	// No move begins during a migration, so a takeover has missed this shard. It may be a rehearsal's, which must not touch the old store.
 	case stage == chainstate.Migrating:
-		c.enterPhase(chainstate.AwaitingTakeover)
+		ap.enterPhase(chainstate.AwaitingTakeover)
 	}
 }
 
-func (c *Catalog) arrive() {
-	c.countUploadsAgain()
-	c.noteMoveForErasure()
-	if c.Level() >= wire.Level4 {
-		lastMove.set(c, &wire.LeftStore{Link: c.chain.LastNamed()})
+func (ap *applier) arrive() {
+	ap.history.countUploadsAgain()
+	ap.noteMoveForErasure()
+	if ap.Level() >= wire.Level4 {
+		lastMove.set(ap.parts, &wire.LeftStore{Link: ap.history.chain.LastNamed()})
 	}
-	c.setChain(c.chain.In(c.chain.GetId(), nil).Enter(chainstate.Arriving))
-	c.changeRecovery(func(r *wire.Recovery) { r.MissingAllowed = c.Settings().GetStoreMove().GetAllowMissing() })
+	ap.setChain(ap.history.chain.In(ap.history.chain.GetId(), nil).Enter(chainstate.Arriving))
+	ap.history.changeRecovery(func(r *wire.Recovery) { r.MissingAllowed = ap.Settings().GetStoreMove().GetAllowMissing() })
 }
 
-func (c *Catalog) noteLeft(link string) {
-	if c.Recovery().GetLeft().GetLink() == link {
-		c.changeRecovery(func(r *wire.Recovery) { r.Left = nil })
+func (ap *applier) noteLeft(link string) {
+	if ap.history.Recovery().GetLeft().GetLink() == link {
+		ap.history.changeRecovery(func(r *wire.Recovery) { r.Left = nil })
 	}
 }
 
@@ -83,8 +83,8 @@ func DescribeFork(endpoint string) string {
 }
 
 // MayHaveLeftNote reports whether a note after a link may be this history's own, from before it came to its present store.
-func (c *Catalog) MayHaveLeftNote(link string) bool {
-	return link <= max(lastMove.get(c).GetLink(), c.Recovery().GetForkedAt()) || lastMove.get(c) == nil && c.Settings().GetStoreMove() != nil
+func (rd *Reader) MayHaveLeftNote(link string) bool {
+	return link <= max(lastMove.get(rd.parts).GetLink(), rd.history.Recovery().GetForkedAt()) || lastMove.get(rd.parts) == nil && rd.Settings().GetStoreMove() != nil
 }
 
 // DescribeLeftBehind tells the operator of the copy that went on in such a store.
@@ -95,28 +95,30 @@ func DescribeLeftBehind(endpoint string) string {
 
 // storeMayHaveMoved reports whether a program may have been set up with another store: it has moved, or the cluster
 // may have been restored from a copy of it.
-func (c *Catalog) storeMayHaveMoved() bool {
-	return c.Settings().GetStoreMove() != nil || len(c.incarnations) > 1
+func (lb *leaseBook) storeMayHaveMoved() bool {
+	return lb.Settings().GetStoreMove() != nil || len(lb.incarnations) > 1
 }
 
 // LostUploads yields the path and the size of each file that waits for a salvage. Any goroutine may use it.
-func (c *Catalog) LostUploads() iter.Seq2[string, uint64] {
-	return uploadsOf(c.Settings().GetRoot(), salvage.get(c).GetLists())
+func (rd *Reader) LostUploads() iter.Seq2[string, uint64] {
+	return uploadsOf(rd.Settings().GetRoot(), salvage.get(rd.parts).GetLists())
 }
 
 // IngestMarks is for a state that a link ends with. It has what UploadsLostTo needs of that.
-func (c *Catalog) IngestMarks() *wire.Unsettled { return &wire.Unsettled{Epochs: c.epochsInALink()} }
+func (rd *Reader) IngestMarks() *wire.Unsettled {
+	return &wire.Unsettled{Epochs: rd.history.epochsInALink()}
+}
 
 // UploadsLostTo is LostUploads with those that the adoption of another state would add.
-func (c *Catalog) UploadsLostTo(marks *wire.Unsettled) iter.Seq2[string, uint64] {
-	return uploadsOf(c.Settings().GetRoot(), c.IngestsLostTo(marks))
+func (rd *Reader) UploadsLostTo(marks *wire.Unsettled) iter.Seq2[string, uint64] {
+	return uploadsOf(rd.Settings().GetRoot(), rd.IngestsLostTo(marks))
 }
 
 // IngestsLostTo returns the ingests of those uploads, by table.
-func (c *Catalog) IngestsLostTo(marks *wire.Unsettled) []*wire.LostIngests {
-	u := unsettled.of(c)
+func (rd *Reader) IngestsLostTo(marks *wire.Unsettled) []*wire.LostIngests {
+	u := unsettled.of(rd.parts)
 	ingests := u.ingests.unpacked()
-	return slices.Concat(salvage.get(c).GetLists(), c.byTable(ingests[ingests.after(u.sharedWith(marks.GetEpochs())):]))
+	return slices.Concat(salvage.get(rd.parts).GetLists(), rd.tables.byTable(ingests[ingests.after(u.sharedWith(marks.GetEpochs())):]))
 }
 
 func uploadsOf(root string, lists []*wire.LostIngests) iter.Seq2[string, uint64] {

@@ -15,95 +15,95 @@ import (
 // whatever comes before it in its entry, and judge nothing. The runs of jobs and merges are always in memory.
 
 // Ready reports whether all that an entry needs is in memory. If not, the pager wants what is missing.
-func (c *Catalog) Ready(e *wire.EntryReader) bool {
-	if !c.pager.HasItems() {
+func (la *lookahead) Ready(e *wire.EntryReader) bool {
+	if !la.pager.HasItems() {
 		return true
 	}
 	var b batch
 	ready := true
 	for e.More() {
-		if c.readBatch(e, &b) != nil {
+		if la.readBatch(e, &b) != nil {
 			return true // The apply says what is wrong.
 		}
-		steps := c.unpack(&b)
+		steps := la.unpack(&b)
 		for i := range steps {
-			ready = c.readyFor(&steps[i]) && ready
+			ready = la.readyFor(&steps[i]) && ready
 		}
 	}
 	return ready
 }
 
 // ReadyFor is Ready for one command.
-func (c *Catalog) ReadyFor(command wire.Step) bool {
+func (la *lookahead) ReadyFor(command wire.Step) bool {
 	s := step{Step: command}
 	s.unpack()
-	return c.readyFor(&s)
+	return la.readyFor(&s)
 }
 
-func (c *Catalog) readyFor(s *step) bool {
-	return c.addsToASlab(s) || c.pager.Try(func() { c.needs(s) })
+func (la *lookahead) readyFor(s *step) bool {
+	return la.addsToASlab(s) || la.pager.Try(func() { la.needs(s) })
 }
 
 // addsToASlab recognises the commonest command, which needs nothing, without reading its table or its slab.
-func (c *Catalog) addsToASlab(s *step) bool {
+func (la *lookahead) addsToASlab(s *step) bool {
 	r := &s.result
 	return r.Token.Table != 0 && r.Token.Table == r.Table && r.Rare == nil && runstore.IsOne(r.Runs) &&
-		c.slabPool.Has(s.slab.CellHash()) && !c.verdicts.isCold(r.Token.Counter) && !c.mayBeReplayOfLost(r)
+		la.tables.slabPool.Has(s.slab.CellHash()) && !la.leases.verdicts.isCold(r.Token.Counter) && !la.history.mayBeReplayOfLost(r)
 }
 
-func (c *Catalog) needs(s *step) {
+func (la *lookahead) needs(s *step) {
 	if g := s.Grant; g != nil {
-		c.needsOfRuns(g.GetTable(), Cell{Partition: g.GetPartition(), Window: g.GetWindow()}, g.GetPositions())
+		la.needsOfRuns(g.GetTable(), Cell{Partition: g.GetPartition(), Window: g.GetWindow()}, g.GetPositions())
 		return
 	}
 	if s.Result != "" {
-		c.needsOfResult(&s.result)
+		la.needsOfResult(&s.result)
 		return
 	}
 	if token, ok := s.Other.Token(); ok {
-		c.needsOfToken(token)
+		la.leases.needsOfToken(token)
 	}
 	if k := kindOf(s.Other); k.needs != nil {
-		k.needs(c, s.Other)
+		k.needs(la, s.Other)
 	}
 }
 
-func (c *Catalog) needsOfRuns(table uint64, cell Cell, positions []uint64) {
-	if t := c.table(TableID(table)); t != nil && len(positions) > 0 {
+func (la *lookahead) needsOfRuns(table uint64, cell Cell, positions []uint64) {
+	if t := la.tables.table(TableID(table)); t != nil && len(positions) > 0 {
 		t.state.RunList.Touch(Span{Cell: cell, First: Position(positions[0]), Last: Position(positions[len(positions)-1])})
 	}
 }
 
-func (c *Catalog) needsOfMergeStep(step *wire.MergeStep) {
-	c.needsOfRuns(step.GetTable(), Cell{Partition: step.GetPartition(), Window: step.GetWindow()}, step.GetPositions())
+func (la *lookahead) needsOfMergeStep(step *wire.MergeStep) {
+	la.needsOfRuns(step.GetTable(), Cell{Partition: step.GetPartition(), Window: step.GetWindow()}, step.GetPositions())
 }
 
-func (c *Catalog) needsOfSubmission(req *tampv1.SubmitJobRequest) {
-	if t, inputs := c.Table(req.GetTable()), req.GetInputs(); t != nil {
-		c.needsOfRuns(uint64(t.state.TableID), rules.CellOf(inputs[0]), []uint64{inputs[0].GetPosition(), inputs[len(inputs)-1].GetPosition()})
+func (la *lookahead) needsOfSubmission(req *tampv1.SubmitJobRequest) {
+	if t, inputs := la.tables.Table(req.GetTable()), req.GetInputs(); t != nil {
+		la.needsOfRuns(uint64(t.state.TableID), rules.CellOf(inputs[0]), []uint64{inputs[0].GetPosition(), inputs[len(inputs)-1].GetPosition()})
 	}
 }
 
-func (c *Catalog) needsOfResult(result *wire.Result) {
+func (la *lookahead) needsOfResult(result *wire.Result) {
 	var t *Table
-	c.needsOfToken(result.Token)
-	switch open := c.leases.byCounter.Get(result.Token.Counter); {
+	la.leases.needsOfToken(result.Token)
+	switch open := la.leases.open.byCounter.Get(result.Token.Counter); {
 	case open.job != nil:
 	case open.lease != nil:
 		t = open.lease.table
 	default:
-		t = c.table(result.Token.Table)
+		t = la.tables.table(result.Token.Table)
 	}
 	if t == nil {
 		return
 	}
-	c.needsOfAdding(t, result.Runs)
-	c.needsOfRebuild(t, result)
+	la.needsOfAdding(t, result.Runs)
+	la.needsOfRebuild(t, result)
 	if r := result.Rare.GetReplace(); r != nil {
 		most := t.mostWorkToScan(r.GetCells())
-		c.triedWork += most // A scan that meets a cold page does not return.
+		la.triedWork += most // A scan that meets a cold page does not return.
 		scan := t.scanCells(r.GetCells(), maxReplacedRuns, maxReplacementSeeks)
-		c.triedWork += scan.work() - most
+		la.triedWork += scan.work() - most
 		t.needsOfDropping(r.GetCells())
 		if scan.whole {
 			_ = t.state.CheckRangeStart(r.GetCells())
@@ -111,47 +111,47 @@ func (c *Catalog) needsOfResult(result *wire.Result) {
 	}
 }
 
-func (c *Catalog) needsOfAdding(t *Table, packed string) {
+func (la *lookahead) needsOfAdding(t *Table, packed string) {
 	for run := range runstore.Each(packed) {
-		c.needsOfEnd(t, run.Cell)
+		la.needsOfEnd(t, run.Cell)
 	}
 }
 
 // needsOfEnd is for a cell's next run. It has a Try of its own, so that the reads for many cells overlap.
-func (c *Catalog) needsOfEnd(t *Table, cell Cell) {
-	if cell = t.state.HomeCell(cell); !t.state.RunList.HasSlab(cell) && !c.pager.Full() {
-		c.pager.Try(func() { t.state.RunList.Touch(endOf(cell)) })
+func (la *lookahead) needsOfEnd(t *Table, cell Cell) {
+	if cell = t.state.HomeCell(cell); !t.state.RunList.HasSlab(cell) && !la.pager.Full() {
+		la.pager.Try(func() { t.state.RunList.Touch(endOf(cell)) })
 	}
 }
 
 func endOf(cell Cell) Span { return Place{Cell: cell, Position: math.MaxUint64}.Span() }
 
-func (c *Catalog) needsOfImport(req *tampv1.ImportRequest) {
-	paths := c.pathsOfImport(req)
-	paths.Table = uint64(c.idToUndo(req))
-	c.needsOfReservation(paths)
-	if t := c.Table(req.GetTable()); t != nil {
+func (la *lookahead) needsOfImport(req *tampv1.ImportRequest) {
+	paths := la.pathsOfImport(req)
+	paths.Table = uint64(la.tables.idToUndo(req))
+	la.needsOfReservation(paths)
+	if t := la.tables.Table(req.GetTable()); t != nil {
 		for _, run := range req.GetRuns() {
-			c.needsOfEnd(t, rules.CellOf(run))
+			la.needsOfEnd(t, rules.CellOf(run))
 		}
 	}
 }
 
-func (c *Catalog) needsOfSalvage(step *wire.SalvageStep) {
-	c.needsOfToken(wire.TokenOf(step.Token))
-	for _, list := range salvage.get(c).GetLists() {
+func (la *lookahead) needsOfSalvage(step *wire.SalvageStep) {
+	la.leases.needsOfToken(wire.TokenOf(step.Token))
+	for _, list := range salvage.get(la.parts).GetLists() {
 		if list.Number != step.List {
 			continue
 		}
-		if t := c.Table(list.Spec.GetName()); t != nil {
-			c.needsOfAdding(t, string(list.Ingests[0].Runs))
+		if t := la.tables.Table(list.Spec.GetName()); t != nil {
+			la.needsOfAdding(t, string(list.Ingests[0].Runs))
 		}
 	}
 }
 
-func (c *Catalog) needsOfAlter(cmd *wire.Command) {
+func (la *lookahead) needsOfAlter(cmd *wire.Command) {
 	req := cmd.GetAlterTable()
-	t := c.Table(req.GetTable())
+	t := la.tables.Table(req.GetTable())
 	if t == nil {
 		return
 	}
@@ -166,8 +166,8 @@ func (c *Catalog) needsOfAlter(cmd *wire.Command) {
 	}
 }
 
-func (c *Catalog) needsOfDropTable(req *tampv1.DropTableRequest) {
-	if t := c.table(TableID(req.GetId())); t != nil {
+func (la *lookahead) needsOfDropTable(req *tampv1.DropTableRequest) {
+	if t := la.tables.table(TableID(req.GetId())); t != nil {
 		t.needsOfDropping(&tampv1.Cells{})
 	}
 }
@@ -177,13 +177,13 @@ type tidyPause struct{ logging, applying bool }
 
 // PauseTidying holds back further steps. A leader applies those that it has logged, since all else would wait behind them.
 func (c *Catalog) PauseTidying(paused, appliesLogged bool) {
-	c.tidyPaused = tidyPause{paused, paused && !appliesLogged}
+	c.state.tables.tidyPaused = tidyPause{paused, paused && !appliesLogged}
 }
 
-func (c *Catalog) needsOfTidy(id uint64) {
-	if c.tidyPaused.applying {
-		c.pager.Postpone()
-	} else if t := c.table(TableID(id)); t != nil {
+func (la *lookahead) needsOfTidy(id uint64) {
+	if la.tables.tidyPaused.applying {
+		la.pager.Postpone()
+	} else if t := la.tables.table(TableID(id)); t != nil {
 		budget := tidyOldRunsPerEntry
 		for _, m := range t.state.RunList.Marks {
 			budget = t.needsOfMark(m, budget)

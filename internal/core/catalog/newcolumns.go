@@ -13,9 +13,9 @@ import (
 // The door worked out the new spec from the one that the writer had seen. If another writer has added a different column since,
 // storing the new spec would take that column away again, so the commit has to be repeated. If the other writer has added
 // the very same columns, as a fleet does when it is upgraded, there is nothing left to add.
-func (c *Catalog) addColumns(t *Table, columns *wire.NewColumns) string {
+func (ap *applier) addColumns(t *Table, columns *wire.NewColumns) string {
 	switch {
-	case c.Level() < wire.Level5:
+	case ap.Level() < wire.Level5:
 		return "the table's shard has yet to reach level 5, which columns in a commit need"
 	case t.state.Spec.GetFormat() != table.ParquetFormat:
 		return "only a Parquet table has columns"
@@ -27,7 +27,7 @@ func (c *Catalog) addColumns(t *Table, columns *wire.NewColumns) string {
 	alter := &tampv1.AlterTableRequest{
 		Table: t.state.Spec.GetName(), Id: uint64(t.state.TableID), Revision: t.state.Revision, FormatOptions: columns.GetFormatOptions(), Schema: columns.GetSchema(),
 	}
-	outcome := c.applyAndRemember(&wire.Command{
+	outcome := ap.applyAndRemember(&wire.Command{
 		Op: &wire.Command_AlterTable{AlterTable: alter}, Extends: &wire.TableRevision{Table: alter.Id, Revision: alter.Revision},
 	})
 	return outcome.GetRefusal().GetReason()

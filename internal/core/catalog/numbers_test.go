@@ -26,10 +26,10 @@ func TestAJobAroundARunThatHasGoneCommitsAlikeAfterALoad(t *testing.T) {
 	for _, replica := range []*Catalog{c, loaded} {
 		apply(replica, `commit {#2 runs {file(2, x, 2, a, c)}}`)
 	}
-	if info := c.Table("t").Info(); info.GetRuns() != 2 {
+	if info := c.Reader().Table("t").Info(); info.GetRuns() != 2 {
 		t.Fatalf("the job did not commit: %v", info)
 	}
-	if !bytes.Equal(snapshotOf(t, c), snapshotOf(t, loaded)) || c.Digest() != loaded.Digest() {
+	if !bytes.Equal(snapshotOf(t, c), snapshotOf(t, loaded)) || c.Storage().Digest() != loaded.Storage().Digest() {
 		t.Error("the replicas differ")
 	}
 }

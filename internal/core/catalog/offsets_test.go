@@ -44,7 +44,7 @@ func TestOffsetsApplyOnlyFromTheStoredOne(t *testing.T) {
 	c.wantVerdict(t, "the next sequence", c.step(1201, "a", withDigests(5)), committedKind)
 	c.wantVerdict(t, "that sequence as offsets", c.stretch(1200, 1201, 5), duplicateKind)
 	c.wantVerdict(t, "a replay from before it", c.stretch(500, 1200, 2), duplicateKind)
-	if table := c.Table("t"); table.Sequence("p") != 1201 || table.Info().Rows != 3 {
+	if table := c.Reader().Table("t"); table.Sequence("p") != 1201 || table.Info().Rows != 3 {
 		t.Errorf("the table is at offset %d with %d rows, want 1201 and 3", table.Sequence("p"), table.Info().Rows)
 	}
 }
@@ -62,7 +62,7 @@ func TestAReplayOfOffsetsIsComparedWithItsOwnCommit(t *testing.T) {
 			ends = append(ends, ends[i]+1+random.Uint64N(longest))
 			c.wantVerdict(t, "the next stretch", stretch(i), committedKind)
 		}
-		for s := range c.Table("t").Image().Producers {
+		for s := range c.Reader().Table("t").Image().Producers {
 			if err := rules.CheckSequence(s); err != nil {
 				t.Errorf("with spans up to %d, a restore could not import the producer: %v", longest, err)
 			}
@@ -105,8 +105,8 @@ func TestASalvageCommitsOffsetsOnlyFromTheStoredOne(t *testing.T) {
 		from, to        uint64
 		replayed, sound bool
 	}{{0, 500, true, true}, {500, 900, false, true}, {0, 400, false, false}, {400, 900, false, false}, {600, 900, false, false}} {
-		in := &wire.Ingest{Table: uint64(c.Table("t").ID()), Runs: []byte(result.Runs), Producer: "p", From: &lost.from, Sequence: lost.to}
-		replayed, obstacle := c.judgeLost(c.prospectOf(list, &wire.SalvageStep{AsNewest: true}), in)
+		in := &wire.Ingest{Table: uint64(c.Reader().Table("t").ID()), Runs: []byte(result.Runs), Producer: "p", From: &lost.from, Sequence: lost.to}
+		replayed, obstacle := c.applier.judgeLost(c.applier.prospectOf(list, &wire.SalvageStep{AsNewest: true}), in)
 		if replayed != lost.replayed || (obstacle == "") != lost.sound {
 			t.Errorf("%+v: replayed %t, obstacle %q", lost, replayed, obstacle)
 		}

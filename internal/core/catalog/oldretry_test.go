@@ -25,7 +25,7 @@ func TestKnownBugARetryAfterTheVerdictMemoryDoesNotLearnItsOutcome(t *testing.T)
 	}
 	churn(t, c, 3000)
 	emptyTable(c)
-	c.Apply(&wire.Entry{TimeMs: c.timeMs + 11_000})
+	c.Apply(&wire.Entry{TimeMs: c.state.timeMs + 11_000})
 	var wrong error
 	if retry := send(); retry == tampv1.VerdictKind_VERDICT_KIND_TOO_OLD {
 		wrong = errors.New("the retry of a committed result hears that it is too old to know")

@@ -39,30 +39,30 @@ var onceKeys = registerPart("keys", func() *claimedKeys {
 
 func init() {
 	register[*wire.Command_ClaimKey]((*wire.Command).GetClaimKey, command[*tampv1.ClaimKeyRequest]{
-		gate:  (*Catalog).RefuseWrite,
+		gate:  (*shardState).RefuseWrite,
 		check: rules.CheckNamed[*tampv1.ClaimKeyRequest], table: (*tampv1.ClaimKeyRequest).GetTable,
-		needs: func(c *Catalog, req *tampv1.ClaimKeyRequest) {
-			c.needsOfToken(wire.TokenOf(req.GetToken()))
-			if earlier := onceKeys.of(c).last[tableKey{uint64(c.byName[req.GetTable()]), req.GetKey()}]; earlier != nil {
-				c.needsOfToken(wire.Token{Counter: earlier.Counter})
+		needs: func(la *lookahead, req *tampv1.ClaimKeyRequest) {
+			la.leases.needsOfToken(wire.TokenOf(req.GetToken()))
+			if earlier := onceKeys.of(la.parts).last[tableKey{uint64(la.tables.byName[req.GetTable()]), req.GetKey()}]; earlier != nil {
+				la.leases.needsOfToken(wire.Token{Counter: earlier.Counter})
 			}
 		},
-		applyAs: func(c *Catalog, cmd *wire.Command, req *tampv1.ClaimKeyRequest) *wire.Outcome {
-			return c.claimKey(cmd.GetOwner(), req)
+		applyAs: func(ap *applier, cmd *wire.Command, req *tampv1.ClaimKeyRequest) *wire.Outcome {
+			return ap.claimKey(cmd.GetOwner(), req)
 		},
 	})
 }
 
-func (c *Catalog) claimKey(owner uint64, req *tampv1.ClaimKeyRequest) *wire.Outcome {
-	l, _, answer := c.findLease(owner, wire.TokenOf(req.GetToken()))
+func (ap *applier) claimKey(owner uint64, req *tampv1.ClaimKeyRequest) *wire.Outcome {
+	l, _, answer := ap.findLease(owner, wire.TokenOf(req.GetToken()))
 	if l == nil {
 		return answer
 	} else if l.kind != wire.LeaseKind_LEASE_KIND_INGEST || l.table.state.Spec.GetName() != req.GetTable() {
 		return invalid("the token is not that of an ingest in this table")
 	}
-	l = c.keepOpen(l)
-	keys := onceKeys.of(c)
-	claim := &wire.ClaimedKey{Table: uint64(l.table.state.TableID), Key: req.GetKey(), UnixMs: req.GetUnixMs(), Incarnation: c.Incarnation(), Counter: l.counter, ClaimedMs: c.timeMs}
+	l = ap.keepOpen(l)
+	keys := onceKeys.of(ap.parts)
+	claim := &wire.ClaimedKey{Table: uint64(l.table.state.TableID), Key: req.GetKey(), UnixMs: req.GetUnixMs(), Incarnation: ap.Incarnation(), Counter: l.counter, ClaimedMs: ap.timeMs}
 	tooOld := verdictOutcome(tampv1.VerdictKind_VERDICT_KIND_TOO_OLD, 0, "the shard no longer knows whether an ingest committed under this key")
 	switch earlier := keys.last[tableKey{claim.Table, claim.Key}]; {
 	case earlier == nil:
@@ -74,10 +74,10 @@ func (c *Catalog) claimKey(owner uint64, req *tampv1.ClaimKeyRequest) *wire.Outc
 	case earlier.Counter == claim.Counter:
 		return verdictOutcome(tampv1.VerdictKind_VERDICT_KIND_RENEWED, 0, "")
 	default:
-		if open := c.leases.find(earlier.Counter); open != nil {
-			c.abandon(open, nil)
+		if open := ap.leases.open.find(earlier.Counter); open != nil {
+			ap.abandon(open, nil)
 		}
-		if end := c.verdicts.lookUp(earlier.Counter).end(); end == endCommitted {
+		if end := ap.leases.verdicts.lookUp(earlier.Counter).end(); end == endCommitted {
 			return verdictOutcome(tampv1.VerdictKind_VERDICT_KIND_DUPLICATE, 0, "")
 		} else if end != endLate {
 			return tooOld
@@ -85,7 +85,7 @@ func (c *Catalog) claimKey(owner uint64, req *tampv1.ClaimKeyRequest) *wire.Outc
 		claim.UnixMs = max(claim.UnixMs, earlier.UnixMs)
 	}
 	keys.add(claim)
-	keys.forgetOld(c)
+	keys.forgetOld(ap.shardState)
 	return verdictOutcome(tampv1.VerdictKind_VERDICT_KIND_RENEWED, 0, "")
 }
 
@@ -101,10 +101,10 @@ func (k *claimedKeys) add(claim *wire.ClaimedKey) {
 	k.sum += hashOfClaim(claim)
 }
 
-func (k *claimedKeys) forgetOld(c *Catalog) {
+func (k *claimedKeys) forgetOld(ss *shardState) {
 	for range forgetStepKeys {
 		old := k.claims[0]
-		if len(k.claims) <= maxClaimedKeys && old.ClaimedMs > c.timeMs-keyMemoryMs {
+		if len(k.claims) <= maxClaimedKeys && old.ClaimedMs > ss.timeMs-keyMemoryMs {
 			return
 		}
 		k.claims, k.sum = k.claims[1:], k.sum-hashOfClaim(old)
@@ -117,7 +117,7 @@ func (k *claimedKeys) forgetOld(c *Catalog) {
 		}
 		if before == nil && bits.OnesCount(uint(len(k.forgotten))) == 1 {
 			for table := range k.forgotten {
-				if !c.hasTable(TableID(table)) {
+				if !ss.tables.hasTable(TableID(table)) {
 					k.setForgotten(table, nil)
 				}
 			}
@@ -143,7 +143,7 @@ func (k *claimedKeys) save() savedMessage {
 	return saved
 }
 
-func (k *claimedKeys) load(_ *Catalog, packed []byte) error {
+func (k *claimedKeys) load(_ *shardState, packed []byte) error {
 	var saved wire.ClaimedKeys
 	err := saved.UnmarshalVT(packed)
 	for _, claim := range saved.Claims {
@@ -157,7 +157,7 @@ func (k *claimedKeys) load(_ *Catalog, packed []byte) error {
 
 func (k *claimedKeys) digest(*digests) uint64 { return k.sum }
 
-func (k *claimedKeys) check(*Catalog) error {
+func (k *claimedKeys) check(*shardState) error {
 	sum := k.sum
 	for _, claim := range slices.AppendSeq(slices.Clip(k.claims), maps.Values(k.forgotten)) {
 		sum -= hashOfClaim(claim)

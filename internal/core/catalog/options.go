@@ -15,9 +15,9 @@ func mayHaveWidened(spec *tampv1.TableSpec) bool {
 
 // noteOptions precedes a change of a table's spec, at its new revision. Whether the options only extend the old ones is
 // the door's judgement, since the rules for that may grow, and a log must replay as it was applied.
-func (c *Catalog) noteOptions(t *Table, options string, extended bool) {
+func (ap *applier) noteOptions(t *Table, options string, extended bool) {
 	if table.ChangesOrder(t.state.Spec, options) || options != t.state.Spec.GetFormatOptions() && !extended {
-		c.closeIngests(t) // Their files were written for the old options.
+		ap.closeIngests(t) // Their files were written for the old options.
 		t.state.OptionsRevision = t.state.Revision
 	} else if options != t.state.Spec.GetFormatOptions() && t.state.Spec.GetFormat() != table.ParquetFormat {
 		t.state.OptionsRevision = t.state.Revision

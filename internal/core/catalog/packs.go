@@ -29,7 +29,7 @@ type packRecords struct{ *packset.Set }
 
 func init() {
 	register[*wire.Command_Packs]((*wire.Command).GetPacks, command[*wire.PackStep]{
-		check: unchecked[*wire.PackStep], level: func(*wire.PackStep) uint32 { return wire.Level5 }, apply: (*Catalog).packStep,
+		check: unchecked[*wire.PackStep], level: func(*wire.PackStep) uint32 { return wire.Level5 }, apply: (*applier).packStep,
 	})
 }
 
@@ -40,13 +40,13 @@ func (p packRecords) save() savedMessage {
 	return p.Frozen()
 }
 
-func (p packRecords) load(_ *Catalog, saved []byte) error { return p.Load(saved) }
+func (p packRecords) load(_ *shardState, saved []byte) error { return p.Load(saved) }
 
 func (p packRecords) digest(*digests) uint64 { return p.Digest() }
 
-func (p packRecords) check(c *Catalog) error {
-	return errors.Join(c.checkPackTables(), p.Check(func(yield func(packname.File, TableID) bool) {
-		for t := range c.TablesAfter(0) {
+func (p packRecords) check(ss *shardState) error {
+	return errors.Join(ss.tables.checkPackTables(), p.Check(func(yield func(packname.File, TableID) bool) {
+		for t := range ss.tables.TablesAfter(0) {
 			for from, name := range t.state.KnownFiles {
 				if f, packed := table.OwnPacked(from, name); packed && !yield(f, t.state.TableID) {
 					return
@@ -57,8 +57,8 @@ func (p packRecords) check(c *Catalog) error {
 }
 
 // isPacked is false below level 5, where the result's fault refuses it.
-func (c *Catalog) isPacked(req *wire.Result) bool {
-	return req.Rare.GetPacked() && c.Level() >= wire.Level5
+func (ap *applier) isPacked(req *wire.Result) bool {
+	return req.Rare.GetPacked() && ap.Level() >= wire.Level5
 }
 
 // packedFilesOf yields those of a result's runs.
@@ -75,11 +75,11 @@ func packedFilesOf(runs string, from Origin) func(yield func(packname.File) bool
 }
 
 // judgePacked returns nil if a result's packed files may commit under its lease, and otherwise the answer.
-func (c *Catalog) judgePacked(l *lease, req *wire.Result, from Origin) *wire.Outcome {
+func (ap *applier) judgePacked(l *lease, req *wire.Result, from Origin) *wire.Outcome {
 	if l.job != nil || req.Rare.GetReplaces() != "" || req.Rare.GetReplace() != nil {
 		return invalid("only an ingest that adds runs may have packed files")
 	}
-	reason := c.whyNotPacked(l, req, from)
+	reason := ap.whyNotPacked(l, req, from)
 	if reason == "" && l.checkRefused(req) == nil {
 		return nil
 	}
@@ -87,12 +87,12 @@ func (c *Catalog) judgePacked(l *lease, req *wire.Result, from Origin) *wire.Out
 		reason = "this result was invalid earlier, and stays so under this lease"
 	}
 	// Its writer will commit plain files under the same token, so a delayed copy of this result must never commit.
-	answer := c.refuseForGood(l, req, invalid("%s: upload each file as an object of its own", reason))
+	answer := ap.refuseForGood(l, req, invalid("%s: upload each file as an object of its own", reason))
 	answer.Verdict.PacksRefused = answer.Verdict.Kind == tampv1.VerdictKind_VERDICT_KIND_INVALID
 	return answer
 }
 
-func (c *Catalog) whyNotPacked(l *lease, req *wire.Result, from Origin) string {
+func (ap *applier) whyNotPacked(l *lease, req *wire.Result, from Origin) string {
 	if !l.table.state.TakesPacked() {
 		return fmt.Sprintf("table %q takes no packed files", l.table.state.Spec.GetName())
 	}
@@ -100,10 +100,10 @@ func (c *Catalog) whyNotPacked(l *lease, req *wire.Result, from Origin) string {
 		// It may have the only copy of rows that the store has lost. A rebuild finds those among the table's own uploads.
 		return "a replay of a sequence cannot have packed files"
 	}
-	records := packs.of(c)
+	records := packs.of(ap.parts)
 	for f := range packedFilesOf(req.Runs, from) {
 		switch r, recorded := records.Find(f.Pack); {
-		case f.Pack.Shard != c.shard || !f.Pack.Covers(l.counter) || f.Pack.Last > c.lastCounter:
+		case f.Pack.Shard != ap.shard || !f.Pack.Covers(l.counter) || f.Pack.Last > ap.lastCounter:
 			// A pack stays only for the tokens in its range. Under a later one, the file could commit after its pack had gone.
 			return fmt.Sprintf("the pack of %q is not one of this lease's", f.Plain)
 		case !recorded && records.Len() >= maxPacks:
@@ -118,16 +118,16 @@ func (c *Catalog) whyNotPacked(l *lease, req *wire.Result, from Origin) string {
 }
 
 // countPacked follows the commit of a result's runs.
-func (c *Catalog) countPacked(l *lease, req *wire.Result, from Origin) {
-	if c.isPacked(req) {
+func (ap *applier) countPacked(l *lease, req *wire.Result, from Origin) {
+	if ap.isPacked(req) {
 		for f := range packedFilesOf(req.Runs, from) {
-			packs.of(c).Commit(f, wire.CredentialOf(l.owner), l.table.state.TableID)
+			packs.of(ap.parts).Commit(f, wire.CredentialOf(l.owner), l.table.state.TableID)
 		}
 	}
 }
 
 // forgetPacked follows the collection of a record of garbage.
-func (c *Catalog) forgetPacked(t *Table, record garbage.Record) {
+func (ap *applier) forgetPacked(t *Table, record garbage.Record) {
 	if t.state.PacksThrough() == 0 {
 		return
 	}
@@ -136,29 +136,29 @@ func (c *Catalog) forgetPacked(t *Table, record garbage.Record) {
 		if !packed {
 			continue
 		}
-		if r := packs.of(c).Forget(f, t.state.TableID); r.Known == 0 && c.waitsForOperator(r) {
-			c.countEarlierAgain()
+		if r := packs.of(ap.parts).Forget(f, t.state.TableID); r.Known == 0 && ap.history.waitsForOperator(r) {
+			ap.history.countEarlierAgain()
 		}
 	}
 }
 
 // isEarlierPack reports whether a pack's uncommitted files may have committed in another history.
-func (c *Catalog) isEarlierPack(p packname.Pack) bool {
-	return p.Incarnation != c.Incarnation() || !c.sweptTokens().Has(p.First) || c.doubtedTokens().HasAny(p.First, p.Last)
+func (hist *shardHistory) isEarlierPack(p packname.Pack) bool {
+	return p.Incarnation != hist.Incarnation() || !hist.sweptTokens().Has(p.First) || hist.doubtedTokens().HasAny(p.First, p.Last)
 }
 
 // waitsForOperator reports whether a recorded pack has a file whose commit a recovery may have lost, and that nobody has given up.
-func (c *Catalog) waitsForOperator(r packset.Record) bool {
-	return !r.IsComplete() && c.isEarlierPack(r.Pack) && r.Last >= c.removedBelow()
+func (hist *shardHistory) waitsForOperator(r packset.Record) bool {
+	return !r.IsComplete() && hist.isEarlierPack(r.Pack) && r.Last >= hist.removedBelow()
 }
 
-func (c *Catalog) packStep(step *wire.PackStep) *wire.Outcome {
+func (ap *applier) packStep(step *wire.PackStep) *wire.Outcome {
 	for _, path := range step.GetDeleted() {
-		if p, ok := packname.ParsePath(c.Settings().GetRoot(), path); ok {
-			packs.of(c).Remove(p)
+		if p, ok := packname.ParsePath(ap.Settings().GetRoot(), path); ok {
+			packs.of(ap.parts).Remove(p)
 		}
 	}
-	c.endPacks(TableID(step.GetUnpackedTable()), step.GetUnpackedRevision())
+	ap.endPacks(TableID(step.GetUnpackedTable()), step.GetUnpackedRevision())
 	return &wire.Outcome{}
 }
 

@@ -33,12 +33,12 @@ func newSharedPack(t *testing.T) *sharedPack {
 	for i, name := range packTableNames {
 		c.leases[i] = c.begin(name, 0)
 	}
-	c.pack = packname.Pack{Incarnation: c.Incarnation(), First: c.lastCounter - 1, Last: c.lastCounter, Files: 2, Bytes: 2, Serial: 7}
+	c.pack = packname.Pack{Incarnation: c.Reader().Incarnation(), First: c.state.lastCounter - 1, Last: c.state.lastCounter, Files: 2, Bytes: 2, Serial: 7}
 	return c
 }
 
 func (c *sharedPack) alter(name, change string) *wire.Outcome {
-	info := c.Table(name).Info()
+	info := c.Reader().Table(name).Info()
 	return applyLines(c.t, c.Catalog, fmt.Sprintf(`alter_table {table: %q id: %d revision: %d %s}`, name, info.Id, info.Revision, change))
 }
 
@@ -75,20 +75,20 @@ func (c *sharedPack) release(i int) {
 func (c *sharedPack) empty(i int) {
 	c.alter(packTableNames[i], "drop {}")
 	c.finishTidying()
-	c.collect(c.Table(packTableNames[i]).ID())
+	c.collect(c.Reader().Table(packTableNames[i]).ID())
 }
 
 func (c *sharedPack) collect(id TableID) {
 	condemnAll(c.Catalog)
-	report := &wire.Command{Op: &wire.Command_Collected{Collected: &wire.Collected{Table: uint64(id), Incarnation: c.Incarnation(), Through: 1 << 20}}}
+	report := &wire.Command{Op: &wire.Command_Collected{Collected: &wire.Collected{Table: uint64(id), Incarnation: c.Reader().Incarnation(), Through: 1 << 20}}}
 	c.do(report, report)
 }
 
 // want also checks the counts, in a copy that has been saved and loaded.
 func (c *sharedPack) want(fate collect.PackFate, mayGo bool, when string) {
 	c.t.Helper()
-	sweep := collect.PackSweep{PackFacts: reloaded(c.t, c.Catalog).PackFacts()}
-	if err := c.Check(); err != nil || sweep.Fate(c.pack) != fate || sweep.MayDelete(c.pack, fate) != mayGo {
+	sweep := collect.PackSweep{PackFacts: reloaded(c.t, c.Catalog).Reader().PackFacts()}
+	if err := c.Reader().Check(); err != nil || sweep.Fate(c.pack) != fate || sweep.MayDelete(c.pack, fate) != mayGo {
 		c.t.Fatalf("%s, the pack's fate is %d, and it may go: %v (%v)", when, sweep.Fate(c.pack), sweep.MayDelete(c.pack, fate), err)
 	}
 }
@@ -99,7 +99,7 @@ func (c *sharedPack) reportDeleted() {
 
 func (c *sharedPack) status() *tampv1.ShardStatus {
 	s := &tampv1.ShardStatus{}
-	c.Describe(s)
+	c.Reader().Describe(s)
 	return s
 }
 
@@ -116,12 +116,12 @@ func TestAPackStaysUntilEachFileHasCommittedAndBeenCollected(t *testing.T) {
 	c.empty(1)
 	c.reportDeleted()
 	c.want(collect.PackStays, false, "while a backup names the second file")
-	c.end(c.Backups().GetLastId())
+	c.end(c.Reader().Backups().GetLastId())
 	c.want(collect.PackStays, false, "while that file is garbage")
-	c.collect(c.Table("u").ID())
+	c.collect(c.Reader().Table("u").ID())
 	c.alter("u", "deleting_paused: true")
 	c.want(collect.PackIsSpent, true, "at the end")
-	if c.reportDeleted(); c.status().Packs != 0 || reloaded(t, c.Catalog).Digest() != c.Digest() {
+	if c.reportDeleted(); c.status().Packs != 0 || reloaded(t, c.Catalog).Storage().Digest() != c.Storage().Digest() {
 		t.Errorf("a record is left: %v", c.status())
 	}
 }
@@ -163,7 +163,7 @@ func TestAPackedFileCommitsOnlyOnceUnderItsOwnTokensAndCredential(t *testing.T) 
 		},
 		"another credential's": func(c *sharedPack) *tampv1.Verdict {
 			first, second := c.begin("t", 0), c.begin("u", 2)
-			other := packname.Pack{First: c.lastCounter - 1, Last: c.lastCounter, Files: 2, Bytes: 2}
+			other := packname.Pack{First: c.state.lastCounter - 1, Last: c.state.lastCounter, Files: 2, Bytes: 2}
 			c.send(packedResult(first, other, 0), 0)
 			return c.send(packedResult(second, other, 1), 2)
 		},
@@ -183,7 +183,7 @@ func TestAPackedFileCommitsOnlyOnceUnderItsOwnTokensAndCredential(t *testing.T) 
 			return c.send(packedResult(c.leases[1], c.pack, 1), 0)
 		},
 		"a replay of a sequence": func(c *sharedPack) *tampv1.Verdict {
-			c.Table("u").state.SetProducer("p", table.Producer{Sequence: 1})
+			c.Reader().Table("u").state.SetProducer("p", table.Producer{Sequence: 1})
 			req := packedResult(c.leases[1], c.pack, 1)
 			req.Producer, req.Sequence = "p", 1
 			return c.send(req, 0)
@@ -202,7 +202,7 @@ func TestAPackedFileCommitsOnlyOnceUnderItsOwnTokensAndCredential(t *testing.T) 
 			t.Errorf("want %q, and got %v", want, v)
 		}
 		c.want(collect.PackStays, false, want)
-		if r, _ := packs.of(c.Catalog).Find(c.pack); r.Known != 1 || r.IsComplete() {
+		if r, _ := packs.of(c.state.parts).Find(c.pack); r.Known != 1 || r.IsComplete() {
 			t.Errorf("%s: the record is %+v", want, r)
 		}
 	}
@@ -214,12 +214,12 @@ func TestBelowLevel5APackedResultIsRefusedForItsFault(t *testing.T) {
 	c := &sharedPack{backedUp: &backedUp{Catalog: NewAtLevel(wire.Level4, 0, 1, nil)}, t: t}
 	applyLines(t, c.Catalog, `create_table {spec {name: "t" format: "f"}}`)
 	begun := c.begin("t", 0)
-	v := c.send(packedResult(begun, packname.Pack{First: c.lastCounter, Last: c.lastCounter, Files: 1, Bytes: 1}, 0), 0)
-	if v.GetReason() != rules.FaultOfPacked || v.GetPacksRefused() || c.OpenLeases() != 1 {
+	v := c.send(packedResult(begun, packname.Pack{First: c.state.lastCounter, Last: c.state.lastCounter, Files: 1, Bytes: 1}, 0), 0)
+	if v.GetReason() != rules.FaultOfPacked || v.GetPacksRefused() || c.Reader().OpenLeases() != 1 {
 		t.Errorf("it gets %v", v)
 	}
 	for _, cmd := range entryOf(t, `alter_table {table: "t" packs: true}`, `create_table {spec {name: "u" format: "f" packs: PACKS_ON}}`).Commands {
-		if StateLevel(cmd); c.RefuseAboveLevel(cmd) == nil {
+		if StateLevel(cmd); c.Reader().RefuseAboveLevel(cmd) == nil {
 			t.Errorf("%v may be logged", cmd)
 		}
 	}
@@ -240,7 +240,7 @@ func TestARewindChangesNoCount(t *testing.T) {
 	}
 	c.empty(0)
 	c.want(collect.PackIsSpent, true, "at the end")
-	if err := c.Rewind(beforeMerge); err == nil {
+	if err := c.Offline().Rewind(beforeMerge); err == nil {
 		t.Error("a rewind takes back collected files, since their pack is still there")
 	}
 }
@@ -251,10 +251,10 @@ func TestATableThatIsRewoundToBeforeItsPacksStillCountsThem(t *testing.T) {
 	past := reloaded(t, c.Catalog)
 	c.alter("t", "packs: true")
 	c.leases[0] = c.begin("t", 0)
-	c.pack = packname.Pack{Incarnation: 1, First: c.lastCounter, Last: c.lastCounter, Files: 1, Bytes: 1}
+	c.pack = packname.Pack{Incarnation: 1, First: c.state.lastCounter, Last: c.state.lastCounter, Files: 1, Bytes: 1}
 	c.commit(0)
 	c.rewindTo(t, past)
-	c.collect(c.Table("t").ID())
+	c.collect(c.Reader().Table("t").ID())
 	c.want(collect.PackIsSpent, true, "at the end")
 }
 
@@ -264,21 +264,21 @@ func TestAPackOfALostCommitStaysAndItsSalvageIsPlain(t *testing.T) {
 	c := &sharedPack{backedUp: loser.fork(t), t: t, pack: loser.pack, leases: loser.leases}
 	loser.commit(1)
 	c.do(c.coldStart(2))
-	c.inheritLost(loser.Catalog)
+	c.applier.inheritLost(loser.Catalog)
 	c.commit(0)
 	c.release(1)
-	c.do(&wire.Command{Op: &wire.Command_Earlier{Earlier: c.DueEarlierPass().Counted}})
+	c.do(&wire.Command{Op: &wire.Command_Earlier{Earlier: c.Reader().DueEarlierPass().Counted}})
 	c.empty(0)
 	c.want(collect.PackIsEarlierUpload, false, "once the file that was kept is collected")
-	if c.DueEarlierPass() == nil || !strings.Contains(c.status().PacksKeptBy, "tamp salvage") {
+	if c.Reader().DueEarlierPass() == nil || !strings.Contains(c.status().PacksKeptBy, "tamp salvage") {
 		t.Errorf("it is not counted again, or status says %q", c.status().PacksKeptBy)
 	}
-	list := salvage.get(c.Catalog).Lists[0]
-	step := &wire.SalvageStep{Kind: wire.SalvageStep_KIND_BEGIN, List: list.Number, Id: list.Ingests[0].Id, Terms: c.termsOf(list)}
+	list := salvage.get(c.state.parts).Lists[0]
+	step := &wire.SalvageStep{Kind: wire.SalvageStep_KIND_BEGIN, List: list.Number, Id: list.Ingests[0].Id, Terms: c.applier.termsOf(list)}
 	begun := c.do(&wire.Command{Op: &wire.Command_Salvage{Salvage: step}})
 	step.Kind, step.Token = wire.SalvageStep_KIND_COMMIT, begun.GetLease().GetToken()
 	c.do(&wire.Command{Op: &wire.Command_Salvage{Salvage: step}})
-	if got, want := slices.Collect(c.Table("u").Image().Known), rules.Prefix("tamp", c.Table("u").ID(), step.Token)+"0.sst"; !slices.Equal(got, []string{want}) {
+	if got, want := slices.Collect(c.Reader().Table("u").Image().Known), rules.Prefix("tamp", c.Reader().Table("u").ID(), step.Token)+"0.sst"; !slices.Equal(got, []string{want}) {
 		t.Errorf("the table has %q, not %q", got, want)
 	}
 	c.want(collect.PackIsEarlierUpload, false, "after the salvage")
@@ -291,15 +291,15 @@ func TestOneRemovalOfUploadsReachesAPackThatAFileStillKept(t *testing.T) {
 		c.do(c.coldStart(2))
 		c.commit(0)
 		c.release(1)
-		remove := &wire.EarlierStep{Kind: wire.EarlierStep_KIND_REMOVE, FirstCounter: c.firstCounter(), Pass: 1}
+		remove := &wire.EarlierStep{Kind: wire.EarlierStep_KIND_REMOVE, FirstCounter: c.state.history.firstCounter(), Pass: 1}
 		c.do(&wire.Command{Op: &wire.Command_Earlier{Earlier: remove}})
-		c.do(&wire.Command{Op: &wire.Command_Earlier{Earlier: c.DueEarlierPass().Counted}})
+		c.do(&wire.Command{Op: &wire.Command_Earlier{Earlier: c.Reader().DueEarlierPass().Counted}})
 		c.want(collect.PackStays, false, "while its file is live")
 		if c.empty(0); recoversAgain {
 			c.begin("t", 0)
 			c.do(c.coldStart(3))
 			c.want(collect.PackIsEarlierUpload, false, "after another recovery")
-		} else if c.want(collect.PackIsOrphan, true, "once that file is collected"); c.DueEarlierPass() != nil || c.status().PacksKeptBy != "" {
+		} else if c.want(collect.PackIsOrphan, true, "once that file is collected"); c.Reader().DueEarlierPass() != nil || c.status().PacksKeptBy != "" {
 			t.Errorf("it is counted again, or status says %q", c.status().PacksKeptBy)
 		}
 	}
@@ -314,7 +314,7 @@ func TestASpentPackOfAnEarlierEpochStaysWhileTheStoreLacksFiles(t *testing.T) {
 	}
 	c.do(c.coldStart(2))
 	c.want(collect.PackIsSpent, true, "after a cold start")
-	givenUpFiles.set(c.Catalog, &wire.GivenUpFiles{Unreadable: []*wire.Unreadable{{Table: rules.MaxShards, Files: 1}}})
+	givenUpFiles.set(c.state.parts, &wire.GivenUpFiles{Unreadable: []*wire.Unreadable{{Table: rules.MaxShards, Files: 1}}})
 	c.want(collect.PackIsSpent, false, "while an output may be missing")
 }
 
@@ -329,15 +329,15 @@ func TestRowsAreNotErasedWhileANeighbourKeepsTheirPack(t *testing.T) {
 	if d := c.lastDeletion(); !strings.Contains(d.KeptBy, c.pack.Path("tamp")) || !strings.Contains(d.KeptBy, `table "u"`) {
 		t.Errorf("the deletion is %v", d)
 	}
-	id := c.Table("t").ID()
+	id := c.Reader().Table("t").ID()
 	c.do(&wire.Command{Op: &wire.Command_DropTable{DropTable: &tampv1.DropTableRequest{Table: "t", Id: uint64(id)}}})
 	passTheDelay(c.Catalog)
-	if remains := c.Remains(id, 0); !strings.Contains(remains.KeptBy, "pack") {
+	if remains := c.Reader().Remains(id, 0); !strings.Contains(remains.KeptBy, "pack") {
 		t.Errorf("of the dropped table, there remains %v", remains)
 	}
 	c.empty(1)
 	c.reportDeleted()
-	if passTheDelay(c.Catalog); !c.forgotten(id) {
+	if passTheDelay(c.Catalog); !c.state.tables.forgotten(id) {
 		t.Error("the dropped table is never forgotten")
 	}
 }
@@ -347,13 +347,13 @@ func TestASearchFindsAPackWithAFileThatNeverCommitted(t *testing.T) {
 	t.Parallel()
 	c := newSharedPack(t)
 	isStray := func(lastCounter uint64) bool {
-		return c.Inventory(c.Table("u").ID()).MayHaveStrayUpload(c.pack, lastCounter)
+		return c.Reader().Inventory(c.Reader().Table("u").ID()).MayHaveStrayUpload(c.pack, lastCounter)
 	}
-	unrecorded := isStray(c.lastCounter)
+	unrecorded := isStray(c.state.lastCounter)
 	c.commit(0)
-	partial, later := isStray(c.lastCounter), isStray(c.pack.First-1)
+	partial, later := isStray(c.state.lastCounter), isStray(c.pack.First-1)
 	c.commit(1)
-	if whole := isStray(c.lastCounter); !unrecorded || !partial || later || whole {
+	if whole := isStray(c.state.lastCounter); !unrecorded || !partial || later || whole {
 		t.Errorf("unrecorded: %v; partly committed: %v; later than the purge: %v; wholly committed: %v", unrecorded, partial, later, whole)
 	}
 }
@@ -362,17 +362,17 @@ func TestPacksEndOnlyAtTheRevisionThatWasFoundClear(t *testing.T) {
 	t.Parallel()
 	c := newSharedPack(t)
 	end := func(revision uint64) tampv1.Packs {
-		c.do(&wire.Command{Op: &wire.Command_Packs{Packs: &wire.PackStep{UnpackedTable: uint64(c.Table("t").ID()), UnpackedRevision: revision}}})
-		return c.Table("t").Spec().GetPacks()
+		c.do(&wire.Command{Op: &wire.Command_Packs{Packs: &wire.PackStep{UnpackedTable: uint64(c.Reader().Table("t").ID()), UnpackedRevision: revision}}})
+		return c.Reader().Table("t").Spec().GetPacks()
 	}
 	refusesOldPrograms := func() bool {
-		_, err := listing.Judge(c.Table("t").Image(), &tampv1.ListFilesRequest{})
-		if (err != nil) != (c.Table("t").NeededOfWorkers() == "f"+table.PacksCapability) {
-			t.Errorf("a listing gets %v, and workers need %q", err, c.Table("t").NeededOfWorkers())
+		_, err := listing.Judge(c.Reader().Table("t").Image(), &tampv1.ListFilesRequest{})
+		if (err != nil) != (c.Reader().Table("t").NeededOfWorkers() == "f"+table.PacksCapability) {
+			t.Errorf("a listing gets %v, and workers need %q", err, c.Reader().Table("t").NeededOfWorkers())
 		}
 		return err != nil
 	}
-	if end(c.Table("t").Info().Revision) != tampv1.Packs_PACKS_ON {
+	if end(c.Reader().Table("t").Info().Revision) != tampv1.Packs_PACKS_ON {
 		t.Error("they end unasked")
 	}
 	first := c.alter("t", "packs: false").GetTable().GetRevision()
@@ -384,7 +384,7 @@ func TestPacksEndOnlyAtTheRevisionThatWasFoundClear(t *testing.T) {
 		}
 	}
 	if end(first) != tampv1.Packs_PACKS_ENDING || !refusesOldPrograms() || end(second) != tampv1.Packs_PACKS_OFF || refusesOldPrograms() {
-		t.Errorf("they end as %v", c.Table("t").Spec())
+		t.Errorf("they end as %v", c.Reader().Table("t").Spec())
 	}
 	c.alter("t", "deleting_paused: true exported: true")
 	if c.alter("t", "packs: true").GetRefusal() == nil {

@@ -37,8 +37,8 @@ func init() {
 }
 
 // PackingAfter yields the tables with higher ids that may list packed files, by rising id.
-func (c *Catalog) PackingAfter(id TableID) func(yield func(*Table) bool) {
-	return c.tablesOf(&c.packTables.listing, id)
+func (rd *Reader) PackingAfter(id TableID) func(yield func(*Table) bool) {
+	return rd.ahead.tablesOf(&rd.tables.packTables.listing, id)
 }
 
 // VersionAndRevision costs less than Info.
@@ -51,14 +51,14 @@ func packIndexesOf(t *Table) (lists bool, pausedThrough uint64) {
 }
 
 // indexPacks follows each change to a table's packs, to its pause of deleting, or to its being dropped.
-func (c *Catalog) indexPacks(t *Table) {
-	c.packTables.remove(t.state.TableID)
+func (ts *tableSet) indexPacks(t *Table) {
+	ts.packTables.remove(t.state.TableID)
 	lists, pausedThrough := packIndexesOf(t)
 	if lists {
-		c.packTables.listing.Insert(t.state.TableID)
+		ts.packTables.listing.Insert(t.state.TableID)
 	}
 	if pausedThrough != 0 {
-		c.packTables.paused.Set(t.state.TableID, pausedThrough)
+		ts.packTables.paused.Set(t.state.TableID, pausedThrough)
 	}
 }
 
@@ -67,10 +67,10 @@ func (p *packTables) remove(id TableID) {
 	p.paused.Delete(id)
 }
 
-func (c *Catalog) checkPackTables() error {
-	for t := range c.TablesAfter(0) {
+func (ts *tableSet) checkPackTables() error {
+	for t := range ts.TablesAfter(0) {
 		lists, pausedThrough := packIndexesOf(t)
-		if indexed, _ := c.packTables.paused.Get(t.state.TableID); indexed != pausedThrough || lists != c.packTables.listing.Contains(t.state.TableID) {
+		if indexed, _ := ts.packTables.paused.Get(t.state.TableID); indexed != pausedThrough || lists != ts.packTables.listing.Contains(t.state.TableID) {
 			return fmt.Errorf("table %d is wrongly indexed", t.state.TableID)
 		}
 	}
@@ -78,31 +78,31 @@ func (c *Catalog) checkPackTables() error {
 }
 
 // notePacks follows a change to a table, given its PacksThrough from before.
-func (c *Catalog) notePacks(t *Table, before uint64) {
-	t.state.PacksEndedAt = max(t.state.PacksEndedAt, min(before, c.lastCounter))
-	c.indexPacks(t)
+func (ap *applier) notePacks(t *Table, before uint64) {
+	t.state.PacksEndedAt = max(t.state.PacksEndedAt, min(before, ap.lastCounter))
+	ap.tables.indexPacks(t)
 }
 
 // endPacks takes the leader's word that a table listed no packed file at a revision. While packs are ending, only a rewind can
 // give the table another, and that raises the revision.
-func (c *Catalog) endPacks(id TableID, revision uint64) {
-	t := c.table(id)
+func (ap *applier) endPacks(id TableID, revision uint64) {
+	t := ap.tables.table(id)
 	if t == nil || t.state.Dropped || t.state.Revision != revision || t.state.Spec.GetPacks() != tampv1.Packs_PACKS_ENDING {
 		return
 	}
-	c.touch(t)
+	ap.touch(t)
 	spec, needed := table.CloneMessage(t.state.Spec), t.state.CachedSpec.Capabilities
 	spec.Packs = tampv1.Packs_PACKS_OFF
 	t.state.SetSpec(spec)
-	c.epoch++
-	c.noteNeeds(t, needed)
-	c.indexPacks(t)
+	ap.leases.cacheVersion++
+	ap.noteNeeds(t, needed)
+	ap.tables.indexPacks(t)
 }
 
 // refusePackedImport lets a packed file in only as a loan to a table whose readers and workers read ranges.
 // Its pack has other tables' files too, so this cluster could never release it.
-func (c *Catalog) refusePackedImport(t *Table, run *tampv1.Run, borrows bool) *wire.Outcome {
-	if c.Level() < wire.Level5 || borrows && (t.state.TakesPacked() || t.state.TableID == 0) {
+func (ss *shardState) refusePackedImport(t *Table, run *tampv1.Run, borrows bool) *wire.Outcome {
+	if ss.Level() < wire.Level5 || borrows && (t.state.TakesPacked() || t.state.TableID == 0) {
 		return nil
 	}
 	for _, f := range run.GetFiles() {

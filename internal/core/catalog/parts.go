@@ -16,11 +16,11 @@ type part interface {
 	// save returns the part as it is now, or nil while it is empty. The message is written later, and must never change.
 	save() savedMessage
 	// load fills an empty part from the bytes of such a message. The tables, jobs and leases are loaded by then.
-	load(c *Catalog, saved []byte) error
+	load(ss *shardState, saved []byte) error
 	// digest is asked for whenever replicas are compared. It covers all that save does, and is 0 while the part is empty.
 	digest(d *digests) uint64
 	// check verifies the part's invariants from scratch.
-	check(c *Catalog) error
+	check(ss *shardState) error
 }
 
 // The parts are registered while the program starts. A snapshot knows each by its name.
@@ -42,10 +42,13 @@ func registerPart[P part](name string, empty func() P) partKey[P] {
 	return partKey[P]{partByName[name]}
 }
 
-func (k partKey[P]) of(c *Catalog) P { return c.parts[k.index].(P) }
+func (k partKey[P]) of(parts partSet) P { return parts[k.index].(P) }
 
-func newParts() []part {
-	parts := make([]part, len(partMakers))
+// A partSet is one catalog's parts, in the order in which they were registered.
+type partSet []part
+
+func newParts() partSet {
+	parts := make(partSet, len(partMakers))
 	for i, empty := range partMakers {
 		parts[i] = empty()
 	}
@@ -57,9 +60,9 @@ type savedPart struct {
 	saved savedMessage
 }
 
-func (c *Catalog) saveParts() (parts []savedPart) {
+func (st *Storage) saveParts() (parts []savedPart) {
 	for _, name := range slices.Sorted(maps.Keys(partByName)) {
-		if saved := c.parts[partByName[name]].save(); saved != nil {
+		if saved := st.parts[partByName[name]].save(); saved != nil {
 			parts = append(parts, savedPart{name, saved})
 		}
 	}
@@ -78,13 +81,13 @@ func (w *snapshotWriter) parts(parts []savedPart) {
 	w.string("")
 }
 
-func (c *Catalog) loadParts(r *snapshotReader) error {
+func (ld *loader) loadParts(r *snapshotReader) error {
 	for previous, name := "", string(r.item()); name != ""; previous, name = name, string(r.item()) {
 		index, known := partByName[name]
 		if !known || name <= previous {
 			return fmt.Errorf("the part %.40q is unknown or out of order", name)
 		}
-		if err := c.parts[index].load(c, r.item()); err != nil {
+		if err := ld.parts[index].load(ld.shardState, r.item()); err != nil {
 			return fmt.Errorf("the part %q: %w", name, err)
 		}
 	}
@@ -92,18 +95,18 @@ func (c *Catalog) loadParts(r *snapshotReader) error {
 }
 
 // digestOfParts leaves out the empty ones, so that a later release's new part changes nothing until it is used.
-func (c *Catalog) digestOfParts() (sum uint64) {
+func (st *Storage) digestOfParts() (sum uint64) {
 	for name, index := range partByName {
-		if digest := c.parts[index].digest(&c.digests); digest != 0 {
+		if digest := st.parts[index].digest(&st.digests); digest != 0 {
 			sum += table.Mix(xxhash.Sum64String(name), digest)
 		}
 	}
 	return sum
 }
 
-func (c *Catalog) checkParts() error {
+func (rd *Reader) checkParts() error {
 	for _, name := range slices.Sorted(maps.Keys(partByName)) {
-		if err := c.parts[partByName[name]].check(c); err != nil {
+		if err := rd.parts[partByName[name]].check(rd.shardState); err != nil {
 			return fmt.Errorf("the part %q: %w", name, err)
 		}
 	}
@@ -120,21 +123,21 @@ type storedMessage[M any] interface {
 // A record is a part that is one message, or nil. The message is replaced, never changed.
 type record[M any, P storedMessage[M]] struct {
 	message   P
-	invariant func(*Catalog, P) error
+	invariant func(*shardState, P) error
 }
 
 // A recordKey finds its record in any catalog.
 type recordKey[M any, P storedMessage[M]] struct{ partKey[*record[M, P]] }
 
 // registerRecord gives every catalog a record. The invariant, if there is one, is shown no nil message.
-func registerRecord[M any, P storedMessage[M]](name string, invariant func(*Catalog, P) error) recordKey[M, P] {
+func registerRecord[M any, P storedMessage[M]](name string, invariant func(*shardState, P) error) recordKey[M, P] {
 	return recordKey[M, P]{registerPart(name, func() *record[M, P] { return &record[M, P]{invariant: invariant} })}
 }
 
 // get returns the message, which may be nil. It must not be changed: snapshots and readers share it.
-func (k recordKey[M, P]) get(c *Catalog) P { return k.of(c).message }
+func (k recordKey[M, P]) get(parts partSet) P { return k.of(parts).message }
 
-func (k recordKey[M, P]) set(c *Catalog, message P) { k.of(c).message = message }
+func (k recordKey[M, P]) set(parts partSet, message P) { k.of(parts).message = message }
 
 func (r *record[M, P]) save() savedMessage {
 	if r.message == nil {
@@ -143,7 +146,7 @@ func (r *record[M, P]) save() savedMessage {
 	return r.message
 }
 
-func (r *record[M, P]) load(_ *Catalog, saved []byte) error {
+func (r *record[M, P]) load(_ *shardState, saved []byte) error {
 	r.message = new(M)
 	return r.message.UnmarshalVT(saved)
 }
@@ -155,9 +158,9 @@ func (r *record[M, P]) digest(d *digests) uint64 {
 	return d.hash(r.message)
 }
 
-func (r *record[M, P]) check(c *Catalog) error {
+func (r *record[M, P]) check(ss *shardState) error {
 	if r.message == nil || r.invariant == nil {
 		return nil
 	}
-	return r.invariant(c, r.message)
+	return r.invariant(ss, r.message)
 }

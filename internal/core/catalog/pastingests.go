@@ -23,8 +23,8 @@ const (
 var knownIngests = registerRecord[wire.KnownIngests]("known ingests", nil)
 
 // knowIngests notes ingests that were first committed in the epoch that has a counter, or in an earlier one.
-func (c *Catalog) knowIngests(counter uint64, ids ...uint64) {
-	had := knownIngests.get(c)
+func (hist *shardHistory) knowIngests(counter uint64, ids ...uint64) {
+	had := knownIngests.get(hist.parts)
 	next := &wire.KnownIngests{Batches: slices.Clone(had.GetBatches()), ForgottenBelow: had.GetForgottenBelow()}
 	for len(ids) > 0 {
 		if n := len(next.Batches); n == 0 || len(next.Batches[n-1].Ids) == idsPerBatch {
@@ -38,21 +38,21 @@ func (c *Catalog) knowIngests(counter uint64, ids ...uint64) {
 			next.ForgottenBelow, next.Batches = max(next.ForgottenBelow, next.Batches[0].Below), next.Batches[1:]
 		}
 	}
-	knownIngests.set(c, next)
+	knownIngests.set(hist.parts, next)
 }
 
 // forgetIngests notes that not all are known of the epoch that has a counter, or of earlier ones.
-func (c *Catalog) forgetIngests(counter uint64) {
-	had := knownIngests.get(c)
-	knownIngests.set(c, &wire.KnownIngests{Batches: had.GetBatches(), ForgottenBelow: max(had.GetForgottenBelow(), counter+1)})
+func (hist *shardHistory) forgetIngests(counter uint64) {
+	had := knownIngests.get(hist.parts)
+	knownIngests.set(hist.parts, &wire.KnownIngests{Batches: had.GetBatches(), ForgottenBelow: max(had.GetForgottenBelow(), counter+1)})
 }
 
 // knowLateIngests notes those after one count, and up to another, whose epoch ended before they settled.
-func (c *Catalog) knowLateIngests(after, upTo uint64) {
-	u := unsettled.of(c)
+func (hist *shardHistory) knowLateIngests(after, upTo uint64) {
+	u := unsettled.of(hist.parts)
 	for _, epoch := range u.epochsNow() {
 		end := min(upTo, epoch.Count)
-		if end <= after || epoch.FirstCounter == c.chain.GetEpoch().GetFirstCounter() {
+		if end <= after || epoch.FirstCounter == hist.chain.GetEpoch().GetFirstCounter() {
 			continue
 		}
 		var ids []uint64
@@ -60,8 +60,8 @@ func (c *Catalog) knowLateIngests(after, upTo uint64) {
 		for _, in := range ingests[ingests.after(after):ingests.after(end)] {
 			ids = append(ids, in.Id)
 		}
-		if c.knowIngests(epoch.FirstCounter, ids...); uint64(len(ids)) < end-after {
-			c.forgetIngests(epoch.FirstCounter)
+		if hist.knowIngests(epoch.FirstCounter, ids...); uint64(len(ids)) < end-after {
+			hist.forgetIngests(epoch.FirstCounter)
 		}
 		after = end
 	}
@@ -75,17 +75,17 @@ type pastIngests struct {
 }
 
 // pastIngests is for a state that is being adopted.
-func (c *Catalog) pastIngests() pastIngests {
-	u := unsettled.of(c)
-	c.knowLateIngests(u.settled, u.count)
-	known := knownIngests.get(c)
+func (hist *shardHistory) pastIngests() pastIngests {
+	u := unsettled.of(hist.parts)
+	hist.knowLateIngests(u.settled, u.count)
+	known := knownIngests.get(hist.parts)
 	past := pastIngests{map[uint64]bool{}, map[uint64]*wire.IngestsOfEpoch{}, known.GetForgottenBelow()}
 	for _, batch := range known.GetBatches() {
 		for _, id := range batch.Ids {
 			past.ids[id] = true
 		}
 	}
-	for _, epoch := range c.epochsInALink() {
+	for _, epoch := range hist.epochsInALink() {
 		past.epochs[epoch.FirstCounter] = epoch
 	}
 	return past

@@ -15,13 +15,13 @@ import (
 func (c *backedUp) deleteEveryFile(t *testing.T) {
 	t.Helper()
 	c.ship()
-	c.endHolds(func(*wire.BackupHold) bool { return true })
+	c.applier.endHolds(func(*wire.BackupHold) bool { return true })
 	c.end(0)
 	c.do(dropOf(c, &tampv1.Cells{}))
 	c.finishTidying()
 	condemnAll(c.Catalog)
 	c.do(&wire.Command{Op: &wire.Command_Collected{Collected: collectedThrough(c.Catalog, math.MaxUint64)}})
-	if info := c.Table("t").Info(); info.GetFiles()+info.GetGarbageFiles()+info.GetBackupBytes() > 0 {
+	if info := c.Reader().Table("t").Info(); info.GetFiles()+info.GetGarbageFiles()+info.GetBackupBytes() > 0 {
 		t.Fatalf("files are left: %v", info)
 	}
 }
@@ -62,7 +62,7 @@ func TestNoSalvageCommitsAnIngestThatTheHeadHadAndHasDeleted(t *testing.T) {
 			case 2:
 				head := all[random.IntN(len(all))]
 				heir := &history{head.fork(t), slices.Clone(head.had), nil, without(slices.Concat(h.acknowledged, h.listed), head.had)}
-				heir.inheritLost(h.fork(t).Catalog)
+				heir.applier.inheritLost(h.fork(t).Catalog)
 				heir.do(heir.coldStart(random.Uint64()))
 				all = append(all, heir)
 			default:
@@ -77,11 +77,11 @@ func TestNoSalvageCommitsAnIngestThatTheHeadHadAndHasDeleted(t *testing.T) {
 			emptied.deleteEveryFile(t)
 			for _, loser := range all {
 				adopted := emptied.fork(t)
-				adopted.inheritLost(loser.Catalog)
+				adopted.applier.inheritLost(loser.Catalog)
 				var committed, refused []uint64
-				for _, list := range salvage.get(adopted.Catalog).GetLists() {
+				for _, list := range salvage.get(adopted.state.parts).GetLists() {
 					for _, in := range list.Ingests {
-						if _, obstacle := adopted.judgeLost(adopted.prospectOf(list, &wire.SalvageStep{}), in); strings.Contains(obstacle, "may have had it") {
+						if _, obstacle := adopted.applier.judgeLost(adopted.applier.prospectOf(list, &wire.SalvageStep{}), in); strings.Contains(obstacle, "may have had it") {
 							refused, doubtful = append(refused, in.Counter), doubtful+1
 						} else {
 							committed, sure = append(committed, in.Counter), sure+1

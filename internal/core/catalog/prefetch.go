@@ -40,22 +40,22 @@ func (b *batch) add(s wire.Step) {
 }
 
 // prefetchOwn fetches what every entry needs.
-func (c *Catalog) prefetchOwn() {
-	prefetch.Fields(&c.shard, &c.scratch)
-	prefetch.Object(c.cluster.Settings)
-	prefetch.Object(c.totals)
-	prefetch.Object(c.spent)
-	prefetch.Slice(c.incarnations)
-	prefetch.Object(c.backups.Backups)
+func (ap *applier) prefetchOwn() {
+	prefetch.Object(ap.shardState)
+	prefetch.Object(ap.cluster.Settings)
+	prefetch.Object(ap.totals)
+	prefetch.Object(ap.tables.spent)
+	prefetch.Slice(ap.incarnations)
+	prefetch.Object(ap.holds.backups.Backups)
 }
 
 // unpack empties a batch, takes the first pass, and returns its steps.
-func (c *Catalog) unpack(b *batch) []step {
+func (ss *shardState) unpack(b *batch) []step {
 	steps := b.steps[:b.size]
 	b.size = 0
 	for i := range steps {
 		steps[i].unpack()
-		c.fetchSlots(&steps[i])
+		ss.fetchSlots(&steps[i])
 	}
 	return steps
 }
@@ -70,17 +70,17 @@ func (s *step) unpack() {
 }
 
 // prefetch is unpack with all the passes.
-func (c *Catalog) prefetch(b *batch) []step {
-	steps := c.unpack(b)
+func (ap *applier) prefetch(b *batch) []step {
+	steps := ap.unpack(b)
 	for i := range steps {
-		c.fetchRecords(&steps[i])
+		ap.fetchRecords(&steps[i])
 	}
 	for i := range steps {
-		c.fetchContents(&steps[i])
+		ap.fetchContents(&steps[i])
 	}
 	for i := range steps {
 		if steps[i].job != nil {
-			c.slabPool.FetchSlab(&steps[i].slab)
+			ap.tables.slabPool.FetchSlab(&steps[i].slab)
 		}
 	}
 	return steps
@@ -94,34 +94,34 @@ func (s *step) tableID() TableID {
 }
 
 // fetchSlots fetches the slots of hash maps that a command's own bytes lead to.
-func (c *Catalog) fetchSlots(s *step) {
-	c.tables.Prefetch(s.tableID())
-	c.slabPool.FetchSlot(&s.slab)
+func (ss *shardState) fetchSlots(s *step) {
+	ss.tables.awake.Prefetch(s.tableID())
+	ss.tables.slabPool.FetchSlot(&s.slab)
 	switch g := s.Grant; {
 	case g != nil:
-		c.leases.byClaim.Prefetch(ClaimID{g.GetSession(), g.GetCall()}.hash())
+		ss.leases.open.byClaim.Prefetch(ClaimID{g.GetSession(), g.GetCall()}.hash())
 	case s.Result != "":
-		c.leases.byCounter.Prefetch(s.result.Token.Counter)
+		ss.leases.open.byCounter.Prefetch(s.result.Token.Counter)
 		page, _ := verdictSlot(s.result.Token.Counter)
-		c.verdicts.pages.Prefetch(page + 1)
+		ss.leases.verdicts.pages.Prefetch(page + 1)
 	}
 }
 
 // fetchRecords fetches what those slots point to.
-func (c *Catalog) fetchRecords(s *step) {
+func (ap *applier) fetchRecords(s *step) {
 	if s.Other != nil {
 		return
 	}
-	c.slabPool.FetchSlab(&s.slab)
+	ap.tables.slabPool.FetchSlab(&s.slab)
 	if s.Result != "" {
 		page, _ := verdictSlot(s.result.Token.Counter)
-		open := c.leases.byCounter.Get(s.result.Token.Counter)
-		s.job, s.verdicts = open.job, c.verdicts.page(page)
+		open := ap.leases.open.byCounter.Get(s.result.Token.Counter)
+		s.job, s.verdicts = open.job, ap.leases.verdicts.page(page)
 		prefetch.Object(s.verdicts)
 		prefetch.Object(open.lease)
 		prefetch.Object(open.job)
 	}
-	t := c.tables.Get(s.tableID())
+	t := ap.tables.awake.Get(s.tableID())
 	s.table = t
 	switch {
 	case t == nil:
@@ -133,7 +133,7 @@ func (c *Catalog) fetchRecords(s *step) {
 }
 
 // fetchContents fetches the buffers that a command reads or appends to.
-func (c *Catalog) fetchContents(s *step) {
+func (ap *applier) fetchContents(s *step) {
 	if s.verdicts != nil && s.verdicts.verdicts != nil {
 		_, slot := verdictSlot(s.result.Token.Counter)
 		prefetch.Object(&s.verdicts.verdicts[slot])
@@ -147,26 +147,26 @@ func (c *Catalog) fetchContents(s *step) {
 			t.reserved.prefetch(Position(position))
 		}
 	case s.job != nil:
-		c.fetchJob(s)
+		ap.fetchJob(s)
 	default:
 		const factsBytes = 32
 		s.slab.FetchRoom(len(s.result.Runs) + factsBytes)
 		prefetch.Object(t.state.Retention)
-		c.observer.Prefetch(s.slab.CellHash())
+		ap.observer.Prefetch(s.slab.CellHash())
 	}
 }
 
-func (c *Catalog) fetchJob(s *step) {
+func (ap *applier) fetchJob(s *step) {
 	j, t := s.job, s.job.Table
 	// A job's result need not name its cell, so its slab is a pass behind.
 	s.slab = runstore.FetchOf(uint64(t.state.TableID), j.spans[0].Cell)
-	c.slabPool.FetchSlot(&s.slab)
+	ap.tables.slabPool.FetchSlot(&s.slab)
 	runstore.Prefetch(j.inputs)
 	t.state.Garbage.PrefetchEnd()
 	prefetch.String(j.build)
 	prefetch.Slice(t.jobList[len(t.jobList)-1:])
 	prefetch.Object(&t.jobList[j.listed])
-	c.leases.byClaim.Prefetch(j.lease.claim.hash())
+	ap.leases.open.byClaim.Prefetch(j.lease.claim.hash())
 	for _, position := range j.positions {
 		t.reserved.prefetch(position)
 	}

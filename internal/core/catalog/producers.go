@@ -19,44 +19,44 @@ const maxProducers = 100_000
 const rememberedCommits = 32
 
 // judgeSequence returns nil if a result has no producer or is its producer's next, and otherwise the answer.
-func (c *Catalog) judgeSequence(l *lease, req *wire.Result) *wire.Outcome {
+func (ap *applier) judgeSequence(l *lease, req *wire.Result) *wire.Outcome {
 	name, stride := req.Producer, req.Stride()
 	if name == "" {
 		return nil
 	}
 	p := l.table.state.FindProducer(name)
 	switch {
-	case stride.HasOffsets && c.Level() < wire.Level5:
-		return c.refuseForGood(l, req, invalid("the table's shard has yet to reach level 5, which offsets need"))
+	case stride.HasOffsets && ap.Level() < wire.Level5:
+		return ap.refuseForGood(l, req, invalid("the table's shard has yet to reach level 5, which offsets need"))
 	case stride.HasOffsets && stride.From != p.Sequence && stride.To > p.Sequence:
-		return c.refuseForGood(l, req, wrongOffset("producer %q is at offset %d in this table, and the commit begins at %d: "+
+		return ap.refuseForGood(l, req, wrongOffset("producer %q is at offset %d in this table, and the commit begins at %d: "+
 			"read the producer's offset, and commit the records from there on", name, p.Sequence, stride.From))
 	case stride.From > p.Sequence:
-		return c.refuseForGood(l, req, invalid("producer %q is at sequence %d, so %d is next, not %d", name, p.Sequence, p.Sequence+1, stride.To))
+		return ap.refuseForGood(l, req, invalid("producer %q is at sequence %d, so %d is next, not %d", name, p.Sequence, p.Sequence+1, stride.To))
 	case p.Sequence == 0 && l.table.state.ProducerMap.Len() >= maxProducers:
 		return invalid("the table already has %d producers, which is the limit: reuse their names", maxProducers)
 	case stride.From == p.Sequence:
 		return nil
 	}
-	replay := c.summaryOf(l.table, req)
+	replay := ap.summaryOf(l.table, req)
 	difference, alike := p.Compare(stride, replay)
-	if difference != "" && c.Level() >= wire.Level4 && table.HasDroppedColumns(l.table.state.Spec) {
+	if difference != "" && ap.Level() >= wire.Level4 && table.HasDroppedColumns(l.table.state.Spec) {
 		// A replay must leave out a column that its original may have had.
 		replay.Has &^= table.SummaryDigest | table.SummaryColumnDigest
 		difference, _ = p.Compare(stride, replay)
 	}
-	if difference != "" && !c.mayHaveLeftOut(l.table, req) {
+	if difference != "" && !ap.mayHaveLeftOut(l.table, req) {
 		remedy := fmt.Sprintf("Give new rows the next sequence, %d, and each writer a name of its own", p.Sequence+1)
 		if stride.HasOffsets {
 			remedy = "Give each log a producer of its own"
 		}
-		return c.refuseForGood(l, req, invalid("%v of producer %q was committed with %s, so this is no replay and nothing was added. %s", stride, name, difference, remedy))
+		return ap.refuseForGood(l, req, invalid("%v of producer %q was committed with %s, so this is no replay and nothing was added. %s", stride, name, difference, remedy))
 	}
 	if fault := l.checkRefused(req); fault != nil {
 		return fault
 	}
-	v := repeatVerdict(alike && !c.mayHaveLostRowsOf(l.table, req), wholeFingerprint(req))
-	c.closeLease(l, v)
+	v := repeatVerdict(alike && !ap.mayHaveLostRowsOf(l.table, req), wholeFingerprint(req))
+	ap.closeLease(l, v)
 	return v.outcome()
 }
 
@@ -69,7 +69,7 @@ func wrongOffset(format string, args ...any) *wire.Outcome {
 
 // repeatsCommit reports whether level 1 would call a result a duplicate under a new lease. That level keeps no fingerprint
 // of a duplicate, so a resend of one is judged again. A result without rows may not name its table, and then any will do.
-func (c *Catalog) repeatsCommit(req *wire.Result) bool {
+func (ts *tableSet) repeatsCommit(req *wire.Result) bool {
 	if req.Rare.GetFault() != "" {
 		return false
 	}
@@ -83,11 +83,11 @@ func (c *Catalog) repeatsCommit(req *wire.Result) bool {
 		return difference == ""
 	}
 	if id := cmp.Or(req.Table, TableID(req.Rare.GetReplace().GetTableId()), req.Token.Table); id != 0 {
-		t := c.table(id)
+		t := ts.table(id)
 		return t != nil && repeatsIn(t)
 	}
-	c.hiddenWork += c.tables.Len() / leasesPerWork
-	for t := range c.TablesAfter(0) {
+	ts.hiddenWork += ts.awake.Len() / leasesPerWork
+	for t := range ts.TablesAfter(0) {
 		if repeatsIn(t) {
 			return true
 		}
@@ -97,9 +97,9 @@ func (c *Catalog) repeatsCommit(req *wire.Result) bool {
 
 // mayHaveLeftOut reports whether a replay has a run in a closed cell. A writer leaves such a run out when it is told
 // so, and has it again in a replay, which then differs from what it committed and yet has no new rows.
-func (c *Catalog) mayHaveLeftOut(t *Table, req *wire.Result) bool {
+func (ap *applier) mayHaveLeftOut(t *Table, req *wire.Result) bool {
 	for run := range runstore.Each(req.Runs) {
-		if t.state.Expired(run.Window) != "" || c.Level() >= wire.Level5 && c.closedCell(t, run.Cell, entrance{replace: req.Rare.GetReplace()}) != "" {
+		if t.state.Expired(run.Window) != "" || ap.Level() >= wire.Level5 && ap.closedCell(t, run.Cell, entrance{replace: req.Rare.GetReplace()}) != "" {
 			return true
 		}
 	}
@@ -107,31 +107,31 @@ func (c *Catalog) mayHaveLeftOut(t *Table, req *wire.Result) bool {
 }
 
 // advanceProducer records a result that is about to commit.
-func (c *Catalog) advanceProducer(t *Table, req *wire.Result) {
+func (ap *applier) advanceProducer(t *Table, req *wire.Result) {
 	if req.Producer == "" {
 		return
 	}
 	p := t.state.FindProducer(req.Producer)
 	kept := strings.TrimSuffix(p.Recent, table.SkipSummaries(p.Recent, rememberedCommits-1))
-	summary, stride := c.summaryOf(t, req), req.Stride()
+	summary, stride := ap.summaryOf(t, req), req.Stride()
 	if stride.HasOffsets {
 		summary.Span = stride.To - stride.From
 	}
-	c.buf = append(summary.Append(c.buf[:0]), kept...)
-	p.Sequence, p.Recent = stride.To, string(c.buf)
+	ap.buf = append(summary.Append(ap.buf[:0]), kept...)
+	p.Sequence, p.Recent = stride.To, string(ap.buf)
 	if stride.From == 0 {
 		p.First = p.Recent
 	}
 	// Spans of trillions make summaries so long that fewer fit in the import which a restore makes of them.
-	for n := uint64(rememberedCommits - 1); len(p.First)+len(p.Recent) > rules.MaxRememberedBytes && c.Level() >= wire.Level5; n-- {
+	for n := uint64(rememberedCommits - 1); len(p.First)+len(p.Recent) > rules.MaxRememberedBytes && ap.Level() >= wire.Level5; n-- {
 		p.Recent = strings.TrimSuffix(p.Recent, table.SkipSummaries(p.Recent, n))
 	}
-	c.raiseVersion(t)                                   // A version has one set of sequences, even if this result has no rows.
+	ap.raiseVersion(t)                                  // A version has one set of sequences, even if this result has no rows.
 	t.state.SetProducer(strings.Clone(req.Producer), p) // The name would otherwise keep its whole entry in memory.
 }
 
 // judgeSequences refuses to raise a sequence in a table that has been written to: a writer's next rows would pass for duplicates.
-func (c *Catalog) judgeSequences(t *Table, sequences []*tampv1.Sequence) *wire.Outcome {
+func (ss *shardState) judgeSequences(t *Table, sequences []*tampv1.Sequence) *wire.Outcome {
 	added := 0
 	for _, s := range sequences {
 		p := t.state.FindProducer(s.GetProducer())
@@ -152,10 +152,10 @@ func (c *Catalog) judgeSequences(t *Table, sequences []*tampv1.Sequence) *wire.O
 }
 
 // raiseSequences reports whether it changed any.
-func (c *Catalog) raiseSequences(t *Table, sequences []*tampv1.Sequence) (raised bool) {
+func (ap *applier) raiseSequences(t *Table, sequences []*tampv1.Sequence) (raised bool) {
 	for _, s := range sequences {
 		if s.GetLast() > t.Sequence(s.GetProducer()) {
-			c.raiseVersion(t)
+			ap.raiseVersion(t)
 			t.state.SetProducer(s.GetProducer(), table.Producer{Sequence: s.GetLast(), First: string(s.GetFirst()), Recent: string(s.GetRecent())})
 			raised = true
 		}

@@ -162,11 +162,11 @@ func TestAnImportRaisesASequenceThatOnlyImportsHaveSet(t *testing.T) {
 	if first, fresh := raise(1), raise(2); first != nil || fresh != nil {
 		t.Fatalf("the first manifest got %v, and the fresh one %v", first, fresh)
 	}
-	if version := c.Table("t").Info().GetVersion(); version != 2 {
+	if version := c.Reader().Table("t").Info().GetVersion(); version != 2 {
 		t.Errorf("two changes of the sequences left the table at version %d", version)
 	}
 	c.wantVerdict(t, "an empty batch", c.step(3, "", nil), committedKind)
-	if raise(4) == nil || c.Table("t").Sequence("p") != 3 {
+	if raise(4) == nil || c.Reader().Table("t").Sequence("p") != 3 {
 		t.Error("an import raised the sequence of a producer that has written")
 	}
 }

@@ -20,64 +20,64 @@ var promise = registerRecord[wire.DelayPromise]("promise", nil)
 
 func init() {
 	register[*wire.Command_PromiseDelay]((*wire.Command).GetPromiseDelay, command[bool]{
-		check: unchecked[bool], apply: (*Catalog).promiseDelay,
+		check: unchecked[bool], apply: (*applier).promiseDelay,
 	})
 }
 
 // MayPromiseDelay reports whether a follower may be told the delete delay. If not, log a PromiseDelay first.
-func (c *Catalog) MayPromiseDelay() bool { return promise.get(c).GetMade() }
+func (hs *holdSet) MayPromiseDelay() bool { return promise.get(hs.parts).GetMade() }
 
-func (c *Catalog) promiseDelay(bool) *wire.Outcome {
-	next := table.CloneMessage(promise.get(c))
+func (ap *applier) promiseDelay(bool) *wire.Outcome {
+	next := table.CloneMessage(promise.get(ap.parts))
 	next.Made = true
-	promise.set(c, next)
+	promise.set(ap.parts, next)
 	return &wire.Outcome{}
 }
 
 // promisedUntilMs returns how long a reader may rely on the delay that is set, if it was told at this time.
-func (c *Catalog) promisedUntilMs(toldMs int64) int64 {
-	return toldMs + MaxClockLeadMs + int64(c.Settings().GetDeleteDelayMs())
+func (hs *holdSet) promisedUntilMs(toldMs int64) int64 {
+	return toldMs + MaxClockLeadMs + int64(hs.Settings().GetDeleteDelayMs())
 }
 
 // oweDelay remembers a reader that was told the delay by this time, and of which the shard has no other record.
-func (c *Catalog) oweDelay(toldMs int64) {
-	next := table.CloneMessage(promise.get(c))
-	next.OwedUntilMs = max(next.OwedUntilMs, c.promisedUntilMs(toldMs))
-	promise.set(c, next)
+func (hs *holdSet) oweDelay(toldMs int64) {
+	next := table.CloneMessage(promise.get(hs.parts))
+	next.OwedUntilMs = max(next.OwedUntilMs, hs.promisedUntilMs(toldMs))
+	promise.set(hs.parts, next)
 }
 
 // noteLost precedes the end of a lease whose holder has not asked for that, and may not hear of it.
-func (c *Catalog) noteLost(l *lease) {
+func (ap *applier) noteLost(l *lease) {
 	if l.kind == wire.LeaseKind_LEASE_KIND_PIN {
-		c.oweDelay(l.progressMs)
+		ap.holds.oweDelay(l.progressMs)
 	}
 }
 
 // keepPromise precedes a change of the delete delay.
-func (c *Catalog) keepPromise() {
-	untilMs := promise.get(c).GetOwedUntilMs()
-	if promise.get(c).GetMade() {
-		untilMs = max(untilMs, c.promisedUntilMs(c.timeMs))
+func (ap *applier) keepPromise() {
+	untilMs := promise.get(ap.parts).GetOwedUntilMs()
+	if promise.get(ap.parts).GetMade() {
+		untilMs = max(untilMs, ap.holds.promisedUntilMs(ap.timeMs))
 	}
-	for l := range c.leases.all {
+	for l := range ap.leases.open.all {
 		if l.kind == wire.LeaseKind_LEASE_KIND_PIN {
-			untilMs = max(untilMs, c.promisedUntilMs(l.progressMs))
+			untilMs = max(untilMs, ap.holds.promisedUntilMs(l.progressMs))
 		}
 	}
-	if untilMs > c.timeMs {
-		promise.set(c, &wire.DelayPromise{OldDelayMs: c.deleteDelayMs(), OldUntilMs: max(untilMs, promise.get(c).GetOldUntilMs())})
+	if untilMs > ap.timeMs {
+		promise.set(ap.parts, &wire.DelayPromise{OldDelayMs: ap.holds.deleteDelayMs(), OldUntilMs: max(untilMs, promise.get(ap.parts).GetOldUntilMs())})
 	}
 }
 
 // deleteDelayMs returns the delay that is set, or a longer one that readers may still rely on.
-func (c *Catalog) deleteDelayMs() uint64 {
-	if c.timeMs < promise.get(c).GetOldUntilMs() {
-		return max(promise.get(c).GetOldDelayMs(), c.Settings().GetDeleteDelayMs())
+func (hs *holdSet) deleteDelayMs() uint64 {
+	if hs.timeMs < promise.get(hs.parts).GetOldUntilMs() {
+		return max(promise.get(hs.parts).GetOldDelayMs(), hs.Settings().GetDeleteDelayMs())
 	}
-	return c.Settings().GetDeleteDelayMs()
+	return hs.Settings().GetDeleteDelayMs()
 }
 
 // DeleteDelay returns how long removed files stay.
-func (c *Catalog) DeleteDelay() time.Duration {
-	return time.Duration(c.deleteDelayMs()) * time.Millisecond
+func (rd *Reader) DeleteDelay() time.Duration {
+	return time.Duration(rd.holds.deleteDelayMs()) * time.Millisecond
 }

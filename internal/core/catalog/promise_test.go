@@ -48,10 +48,10 @@ func TestALowerDeleteDelayWaitsForEveryReaderThatWasToldTheOldOne(t *testing.T) 
 				apply(60_000, text)
 			}
 			apply(toldMs + oldMs)
-			if waits := c.dueBeforeMs() < toldMs; waits != test.waits || c.OpenLeases() > 0 {
-				t.Errorf("at the end of the old delay, garbage waits: %v, with %d leases open", waits, c.OpenLeases())
+			if waits := c.state.holds.dueBeforeMs() < toldMs; waits != test.waits || c.Reader().OpenLeases() > 0 {
+				t.Errorf("at the end of the old delay, garbage waits: %v, with %d leases open", waits, c.Reader().OpenLeases())
 			}
-			if apply(toldMs + oldMs + MaxClockLeadMs); c.deleteDelayMs() != 1 {
+			if apply(toldMs + oldMs + MaxClockLeadMs); c.state.holds.deleteDelayMs() != 1 {
 				t.Error("the old delay outlasts what the reader was told")
 			}
 		})

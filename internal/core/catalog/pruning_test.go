@@ -45,7 +45,7 @@ func withHours(tenants, hours int, joining *tampv1.Joining) *Catalog {
 
 func TestSeekingListsWhatAVisitToEveryFileWould(t *testing.T) {
 	joining := &tampv1.Joining{Joined: []*tampv1.Joined{{Seconds: 4 * 3600, Before: 12 * 3600, Target: 20 * 3600, NextPartition: "4"}}}
-	owner := withHours(14, 40, joining).Table("t")
+	owner := withHours(14, 40, joining).Reader().Table("t")
 	owner.state.Joining = joining
 	r, image := rand.New(rand.NewPCG(1, 1)), owner.state.ImageWith(owner.state.RunList.Frozen())
 	var draw func(depth int) string
@@ -101,9 +101,9 @@ func (s *countingStore) Recall(ref segment.Ref) (string, bool) {
 func TestAFilterReadsNoPageBetweenItsCells(t *testing.T) {
 	c, store := withHours(12, 2000, nil), &countingStore{Memory: segment.NewMemory()}
 	store.SegmentBytes = 1
-	c.UseDisk(segment.NewWriter(store))
+	c.Storage().UseDisk(segment.NewWriter(store))
 	(&coldReplica{c, t, store.Memory}).sweep()
-	image := c.Table("t").Image()
+	image := c.Reader().Table("t").Image()
 	count := func(where string) (runs, reads int) {
 		store.reads = 0
 		listing.Changes(table.Update{Image: image, Pruner: prunerFor(t, predicate.Exact, where)}, &tampv1.ListFilesRequest{}, nil, func(*tampv1.Run) bool {

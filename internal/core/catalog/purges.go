@@ -20,7 +20,7 @@ const ForgottenDescription = "(no longer recorded)"
 // Past this, the oldest is dropped, which only makes its deletions wait for the next.
 const maxCleanCheckpoints = 512
 
-var purges = registerRecord("purges", func(_ *Catalog, p *wire.Purges) error {
+var purges = registerRecord("purges", func(_ *shardState, p *wire.Purges) error {
 	last := &wire.CleanCheckpoint{}
 	for _, clean := range p.Checkpoints {
 		if clean.Purge <= last.Purge || clean.Purge > p.Begun || clean.Link <= last.Link {
@@ -33,83 +33,83 @@ var purges = registerRecord("purges", func(_ *Catalog, p *wire.Purges) error {
 
 func init() {
 	register[*wire.Command_Erasure]((*wire.Command).GetErasure, command[*wire.ErasureStep]{
-		gate: (*Catalog).RefuseWrite, check: unchecked[*wire.ErasureStep], apply: (*Catalog).erasureStep,
+		gate: (*shardState).RefuseWrite, check: unchecked[*wire.ErasureStep], apply: (*applier).erasureStep,
 		level: func(*wire.ErasureStep) uint32 { return wire.Level5 },
 	})
 }
 
 // Purges returns the shard's record, which may be nil. It never changes.
-func (c *Catalog) Purges() *wire.Purges { return purges.get(c) }
+func (hist *shardHistory) Purges() *wire.Purges { return purges.get(hist.parts) }
 
-func (c *Catalog) changePurges() *wire.Purges {
-	had := c.Purges()
+func (hist *shardHistory) changePurges() *wire.Purges {
+	had := hist.Purges()
 	next := &wire.Purges{Begun: had.GetBegun(), Checkpoints: had.GetCheckpoints(), Outdated: had.GetOutdated(), BucketKeeps: had.GetBucketKeeps()}
-	purges.set(c, next)
+	purges.set(hist.parts, next)
 	return next
 }
 
 // StoreMark changes whenever the store may have got back objects that were deleted from it: at a move, a cold start, a
 // recovery, and a rollback that any shard has noticed. A search of the store counts only for as long as this stays the same.
-func (c *Catalog) StoreMark() uint64 {
-	mark := table.Mix(c.Purges().GetOutdated(), c.chain.GetEpoch().GetNumber(), c.firstCounter(), uint64(c.Incarnation()))
-	for _, rollback := range c.chain.GetRollbacks() {
+func (hist *shardHistory) StoreMark() uint64 {
+	mark := table.Mix(hist.Purges().GetOutdated(), hist.chain.GetEpoch().GetNumber(), hist.firstCounter(), uint64(hist.Incarnation()))
+	for _, rollback := range hist.chain.GetRollbacks() {
 		mark = table.Mix(mark, rollback.GetMark())
 	}
 	return mark | 1
 }
 
 // noteMoveForErasure follows the shard's arrival in another store. Before any purge, no search can be outdated.
-func (c *Catalog) noteMoveForErasure() {
-	if c.Purges() != nil {
-		next := c.changePurges()
+func (ap *applier) noteMoveForErasure() {
+	if ap.history.Purges() != nil {
+		next := ap.history.changePurges()
 		next.Outdated, next.BucketKeeps = next.Outdated+1, ""
 	}
 }
 
-func (c *Catalog) erasureStep(step *wire.ErasureStep) *wire.Outcome {
-	if refusal := c.RefuseWrite(); refusal != nil {
+func (ap *applier) erasureStep(step *wire.ErasureStep) *wire.Outcome {
+	if refusal := ap.RefuseWrite(); refusal != nil {
 		return refusal
 	}
 	outcome := &wire.ErasureOutcome{}
-	isCurrent := step.StoreMark == c.StoreMark()
+	isCurrent := step.StoreMark == ap.history.StoreMark()
 	switch op := step.Step.(type) {
 	case *wire.ErasureStep_Ask:
-		outcome.Remains = c.Remains(TableID(op.Ask), 0)
+		outcome.Remains = ap.Remains(TableID(op.Ask), 0)
 	case *wire.ErasureStep_Purge:
 		if isCurrent || len(op.Purge.GetTables()) == 0 {
-			c.beginPurge(op.Purge.GetTables())
+			ap.beginPurge(op.Purge.GetTables())
 		}
 	case *wire.ErasureStep_Searched:
 		if isCurrent {
-			c.noteSearch(op.Searched)
+			ap.noteSearch(op.Searched)
 		}
 	case *wire.ErasureStep_BucketKeeps:
 		if isCurrent {
-			c.changePurges().BucketKeeps = op.BucketKeeps
+			ap.history.changePurges().BucketKeeps = op.BucketKeeps
 		}
 	}
-	outcome.Purges = c.Purges()
+	outcome.Purges = ap.history.Purges()
 	return &wire.Outcome{Erasure: outcome}
 }
 
-func (c *Catalog) beginPurge(tables []*wire.PurgedTable) {
-	next := c.changePurges()
+func (ap *applier) beginPurge(tables []*wire.PurgedTable) {
+	next := ap.history.changePurges()
 	next.Begun++
 	for _, purged := range tables {
-		if t := c.table(TableID(purged.Table)); t != nil {
-			c.forgetDescriptions(t, purged.Requests, &wire.Erasure{
-				Purges: append([]*wire.ShardPurge{{Shard: c.shard, Number: next.Begun}}, purged.Elsewhere...), LastCounter: c.lastCounter,
+		if t := ap.tables.table(TableID(purged.Table)); t != nil {
+			ap.forgetDescriptions(t, purged.Requests, &wire.Erasure{
+				Purges: append([]*wire.ShardPurge{{Shard: ap.shard, Number: next.Begun}}, purged.Elsewhere...), LastCounter: ap.lastCounter,
 			})
 		}
 	}
-	if c.pager.HasDisk() {
-		c.pager.Writer().MarkStale(next.Begun)
+	if ap.pager.HasDisk() {
+		ap.pager.Writer().MarkStale(next.Begun)
 	}
 }
 
 // forgetDescriptions also forgets those of earlier tries at the same deletions, which were cancelled or undone by a restore.
-func (c *Catalog) forgetDescriptions(t *Table, requests []uint64, erasure *wire.Erasure) {
-	deletions, forgotten := c.changeDeletions(t), descriptions{}
+func (ap *applier) forgetDescriptions(t *Table, requests []uint64, erasure *wire.Erasure) {
+	deletions, forgotten := ap.changeDeletions(t), descriptions{}
 	for i, d := range deletions.Ended {
 		if slices.Contains(requests, d.Shown.Request) && d.Erasure == nil && d.Shown.State == tampv1.DeletionState_DELETION_STATE_DONE {
 			forgotten[d.Shown.Description], d = true, copyOfDeletion(d)
@@ -126,9 +126,9 @@ func (c *Catalog) forgetDescriptions(t *Table, requests []uint64, erasure *wire.
 		deletions.Abandoned = table.CloneMessage(deletions.Abandoned)
 		forgotten.takeFrom(deletions.Abandoned.Deletions)
 	}
-	c.forgetInReports(t.state.Spec.GetName(), forgotten)
+	ap.history.forgetInReports(t.state.Spec.GetName(), forgotten)
 	// The table is awake now, and its shelf still has the header with which it last slept.
-	c.shelves.set(t.state.TableID, "", false)
+	ap.tables.shelves.set(t.state.TableID, "", false)
 }
 
 // descriptions are those of the deletions that a purge forgets.
@@ -143,9 +143,9 @@ func (all descriptions) takeFrom(deletions []*tampv1.Deletion) {
 }
 
 // forgetInReports covers a deletion that a recovery lost or undid, and that was then repeated. That recovery's report has named it.
-func (c *Catalog) forgetInReports(tableName string, forgotten descriptions) {
-	if len(c.Recovery().GetLastTakeover().GetReport().GetUndone()) > 0 {
-		c.changeRecovery(func(r *wire.Recovery) {
+func (hist *shardHistory) forgetInReports(tableName string, forgotten descriptions) {
+	if len(hist.Recovery().GetLastTakeover().GetReport().GetUndone()) > 0 {
+		hist.changeRecovery(func(r *wire.Recovery) {
 			for _, undone := range r.LastTakeover.Report.Undone {
 				if undone.Table == tableName {
 					forgotten.takeFrom(undone.Deletions)
@@ -153,7 +153,7 @@ func (c *Catalog) forgetInReports(tableName string, forgotten descriptions) {
 			}
 		})
 	}
-	if kept := keptSalvage.get(c); len(kept.GetChanges()) > 0 {
+	if kept := keptSalvage.get(hist.parts); len(kept.GetChanges()) > 0 {
 		kept = table.CloneMessage(kept)
 		for _, change := range kept.Changes {
 			for text := range forgotten {
@@ -162,41 +162,41 @@ func (c *Catalog) forgetInReports(tableName string, forgotten descriptions) {
 				}
 			}
 		}
-		keptSalvage.set(c, kept)
+		keptSalvage.set(hist.parts, kept)
 	}
 }
 
-func (c *Catalog) noteSearch(result *wire.SearchResult) {
-	t := c.table(TableID(result.GetTable()))
+func (ap *applier) noteSearch(result *wire.SearchResult) {
+	t := ap.tables.table(TableID(result.GetTable()))
 	if t == nil {
 		return
 	}
-	ended := c.changeDeletions(t).Ended
+	ended := ap.changeDeletions(t).Ended
 	for i, d := range ended {
 		if d.Erasure != nil && slices.Contains(result.Requests, d.Shown.Request) {
 			ended[i] = copyOfDeletion(d)
-			ended[i].Erasure = &wire.Erasure{Purges: d.Erasure.Purges, LastCounter: d.Erasure.LastCounter, SearchedIn: c.StoreMark(), Found: result.Found}
+			ended[i].Erasure = &wire.Erasure{Purges: d.Erasure.Purges, LastCounter: d.Erasure.LastCounter, SearchedIn: ap.history.StoreMark(), Found: result.Found}
 		}
 	}
 }
 
 // PurgedHere returns the last purge of which this replica's own segments have nothing left. It is no part of the replicated state.
-func (c *Catalog) PurgedHere() uint64 {
-	if c.pager.HasDisk() {
-		if oldest := c.pager.Writer().OldestPurge(); oldest != 0 {
-			return min(oldest-1, c.Purges().GetBegun())
+func (rd *Reader) PurgedHere() uint64 {
+	if rd.pager.HasDisk() {
+		if oldest := rd.pager.Writer().OldestPurge(); oldest != 0 {
+			return min(oldest-1, rd.history.Purges().GetBegun())
 		}
 	}
-	return c.Purges().GetBegun()
+	return rd.history.Purges().GetBegun()
 }
 
 // purgesAtCut notes a clean checkpoint. Replicas purge at their own pace, so a new leader that was behind may have to
 // write one that is not clean. That takes back what the earlier ones had shown.
-func (c *Catalog) purgesAtCut(cut *wire.Cut) {
-	if !cut.GetCheckpoint() || c.Purges().GetBegun() == 0 {
+func (ap *applier) purgesAtCut(cut *wire.Cut) {
+	if !cut.GetCheckpoint() || ap.history.Purges().GetBegun() == 0 {
 		return
 	}
-	next, purged := c.changePurges(), min(cut.GetPurged(), c.Purges().GetBegun())
+	next, purged := ap.history.changePurges(), min(cut.GetPurged(), ap.history.Purges().GetBegun())
 	n := indexOfPurge(next, purged)
 	link := cut.GetName()
 	if n < len(next.Checkpoints) {

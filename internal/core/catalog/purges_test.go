@@ -12,13 +12,13 @@ import (
 )
 
 func (c *backedUp) erasureCommand(step *wire.ErasureStep) *wire.Command {
-	step.StoreMark = c.StoreMark()
+	step.StoreMark = c.Reader().StoreMark()
 	return &wire.Command{Op: &wire.Command_Erasure{Erasure: step}}
 }
 
 // purge begins one, if the leader would.
 func (c *backedUp) purge() {
-	if work := c.ErasureWork(c.Table("t")); len(work.ToPurge) > 0 {
+	if work := c.Reader().ErasureWork(c.Reader().Table("t")); len(work.ToPurge) > 0 {
 		tables := []*wire.PurgedTable{{Table: uint64(work.Table), Requests: work.ToPurge}}
 		c.do(c.erasureCommand(&wire.ErasureStep{Step: &wire.ErasureStep_Purge{Purge: &wire.Purge{Tables: tables}}}))
 	}
@@ -26,7 +26,7 @@ func (c *backedUp) purge() {
 
 // cutAndTrim has a leader that has finished some purges name a checkpoint, and make it the floor.
 func (c *backedUp) cutAndTrim(purged uint64) {
-	name := linkName(c.chain.Next())
+	name := linkName(c.state.history.chain.Next())
 	for _, step := range []*wire.ChainStep{
 		{Step: &wire.ChainStep_Cut{Cut: &wire.Cut{Name: name, Checkpoint: true, Purged: purged}}}, {Step: &wire.ChainStep_Floor{Floor: name}},
 	} {
@@ -36,7 +36,7 @@ func (c *backedUp) cutAndTrim(purged uint64) {
 
 // cleanSearch returns the result of a search that finds nothing, for the deletions that the leader would search for.
 func (c *backedUp) cleanSearch() *wire.Command {
-	work := c.ErasureWork(c.Table("t"))
+	work := c.Reader().ErasureWork(c.Reader().Table("t"))
 	result := &wire.SearchResult{Table: uint64(work.Table)}
 	for _, d := range work.ToSearch {
 		result.Requests = append(result.Requests, d.Shown.Request)
@@ -47,7 +47,7 @@ func (c *backedUp) cleanSearch() *wire.Command {
 // purgeAndSearch does all that a leader would for the deletions whose files have gone.
 func (c *backedUp) purgeAndSearch() {
 	c.purge()
-	c.cutAndTrim(c.Purges().GetBegun())
+	c.cutAndTrim(c.Reader().Purges().GetBegun())
 	c.do(c.cleanSearch())
 }
 
@@ -63,7 +63,7 @@ func withEarlierUploadsCounted(t *testing.T) *backedUp {
 	t.Helper()
 	c := newBackedUp()
 	c.do(c.coldStart(1))
-	c.do(&wire.Command{Op: &wire.Command_Earlier{Earlier: &wire.EarlierStep{Kind: wire.EarlierStep_KIND_COUNTED, FirstCounter: c.firstCounter()}}})
+	c.do(&wire.Command{Op: &wire.Command_Earlier{Earlier: &wire.EarlierStep{Kind: wire.EarlierStep_KIND_COUNTED, FirstCounter: c.state.history.firstCounter()}}})
 	c.act(t, "delete finish")
 	return c
 }
@@ -104,7 +104,7 @@ func TestASearchThatBeganBeforeARollbackDoesNotCount(t *testing.T) {
 	c.cutAndTrim(1)
 	search := c.cleanSearch()
 	c.do(&wire.Command{Op: &wire.Command_Chain{Chain: &wire.ChainStep{Step: &wire.ChainStep_Rollback{Rollback: &wire.Rollback{Shard: 1, Mark: 7}}}}})
-	c.do(&wire.Command{Op: &wire.Command_Earlier{Earlier: &wire.EarlierStep{Kind: wire.EarlierStep_KIND_COUNTED, FirstCounter: c.firstCounter()}}})
+	c.do(&wire.Command{Op: &wire.Command_Earlier{Earlier: &wire.EarlierStep{Kind: wire.EarlierStep_KIND_COUNTED, FirstCounter: c.state.history.firstCounter()}}})
 	c.do(search)
 	c.expectKeptBy(t, "until the store has been searched")
 }
@@ -112,8 +112,8 @@ func TestASearchThatBeganBeforeARollbackDoesNotCount(t *testing.T) {
 // checkpointHas reports whether a text is in a checkpoint of the present state, or in any of its segments.
 func (r *coldReplica) checkpointHas(text string) bool {
 	var all bytes.Buffer
-	r.until(r.PrepareRoot)
-	checkpoint := r.pager.Writer().Checkpoint(r.RootNow())
+	r.until(r.Storage().PrepareRoot)
+	checkpoint := r.state.pager.Writer().Checkpoint(r.Storage().RootNow())
 	_, err := checkpoint.WriteTo(&all)
 	r.must(err)
 	for _, info := range checkpoint.Segments() {
@@ -163,19 +163,19 @@ func purgeOnDisk(t *testing.T, beforeCleaning func(*coldReplica)) {
 	c.act(t, "finish")
 	condemnAll(c.Catalog)
 	c.collectAll(false)
-	if sleep(); !r.checkpointHas(key) || !r.checkpointHas(request) || r.sleepers.tables == 0 {
+	if sleep(); !r.checkpointHas(key) || !r.checkpointHas(request) || r.state.tables.sleepers.tables == 0 {
 		t.Fatal("there is nothing to purge")
 	}
 
 	c.purge()
-	if beforeCleaning(r); r.Purges().GetBegun() != 1 || r.PurgedHere() != 0 {
-		t.Fatalf("before it has cleaned, the replica has finished purge %d of %v", r.PurgedHere(), r.Purges())
+	if beforeCleaning(r); r.Reader().Purges().GetBegun() != 1 || r.Reader().PurgedHere() != 0 {
+		t.Fatalf("before it has cleaned, the replica has finished purge %d of %v", r.Reader().PurgedHere(), r.Reader().Purges())
 	}
 	for range 10 {
 		r.clean()
 	}
-	if r.PurgedHere() != 1 || r.checkpointHas(key) || r.checkpointHas(request) {
-		t.Errorf("after purge %d, a checkpoint has the key: %t, and the request: %t", r.PurgedHere(), r.checkpointHas(key), r.checkpointHas(request))
+	if r.Reader().PurgedHere() != 1 || r.checkpointHas(key) || r.checkpointHas(request) {
+		t.Errorf("after purge %d, a checkpoint has the key: %t, and the request: %t", r.Reader().PurgedHere(), r.checkpointHas(key), r.checkpointHas(request))
 	}
 }
 
@@ -186,13 +186,13 @@ func TestAPurgeForgetsTheDeletionInTheReportsOfARecoveryThatLostIt(t *testing.T)
 	deletion := deleteKey(c.Catalog, 11, "k")
 	deletion.GetDeleteRows().Deletion.Description = request
 	undone := []*tampv1.UndoneDeletions{{Table: "t", Deletions: []*tampv1.Deletion{{Description: request}}}}
-	c.changeRecovery(func(r *wire.Recovery) {
+	c.state.history.changeRecovery(func(r *wire.Recovery) {
 		r.LastTakeover = &wire.KeptTakeover{Report: &tampv1.ShardTakeover{Undone: undone}}
 	})
-	keptSalvage.set(c.Catalog, &wire.KeptSalvage{Changes: []*tampv1.LostChange{c.describeChange(deletion)}})
+	keptSalvage.set(c.state.parts, &wire.KeptSalvage{Changes: []*tampv1.LostChange{c.applier.describeChange(deletion)}})
 	c.do(deletion)
 	c.act(t, "finish")
-	if c.purge(); strings.Contains(fmt.Sprint(c.Recovery(), keptSalvage.get(c.Catalog)), request) {
-		t.Errorf("the reports are %v and %v", c.Recovery(), keptSalvage.get(c.Catalog))
+	if c.purge(); strings.Contains(fmt.Sprint(c.Reader().Recovery(), keptSalvage.get(c.state.parts)), request) {
+		t.Errorf("the reports are %v and %v", c.Reader().Recovery(), keptSalvage.get(c.state.parts))
 	}
 }

@@ -19,9 +19,9 @@ const (
 	ledgerOwner  = hashtrie.Owner
 )
 
-func (c *Catalog) saveQueues(t *Table, work int) int {
+func (st *Storage) saveQueues(t *Table, work int) int {
 	if !t.state.QueuesSaved() {
-		c.dropImage(t)
+		st.tables.dropImage(t)
 	}
 	for _, q := range t.state.Queues() {
 		work = q.Save(uint64(t.state.TableID), work)
@@ -30,9 +30,9 @@ func (c *Catalog) saveQueues(t *Table, work int) int {
 }
 
 // relieve is for a catalog that serves nobody, while it fills a table's queues.
-func (c *Catalog) relieve(t *Table) {
-	if c.pager.HasDisk() && c.pager.DirtyBytes() > loadingBytes {
-		c.saveQueues(t, math.MaxInt)
+func (ld *loader) relieve(t *Table) {
+	if ld.pager.HasDisk() && ld.pager.DirtyBytes() > loadingBytes {
+		ld.storage.saveQueues(t, math.MaxInt)
 	}
 }
 
@@ -54,12 +54,12 @@ func (w *snapshotWriter) queues(im *table.Image) {
 // A load saves a table's queues at most once for so many records.
 const recordsPerRelief = 4096
 
-func (c *Catalog) loadQueues(t *Table, h *wire.TableHeader, r *snapshotReader) {
+func (ld *loader) loadQueues(t *Table, h *wire.TableHeader, r *snapshotReader) {
 	readAll := func(l *garbage.Log) {
 		for packed := r.item(); len(packed) > 0; packed = r.item() {
 			record := garbage.Parse(string(packed))
 			if l.Append(packed, record.CountFiles(), record.Bytes); l.Last()%recordsPerRelief == 0 {
-				c.relieve(t)
+				ld.relieve(t)
 			}
 		}
 	}
@@ -71,7 +71,7 @@ func (c *Catalog) loadQueues(t *Table, h *wire.TableHeader, r *snapshotReader) {
 			saved := &wire.KeptRuns{}
 			r.message(saved)
 			if t.state.Kept.Add(q, table.KeptRuns{First: saved.GetFirst(), Last: saved.GetLast(), Record: string(saved.GetRecord())}); q.Last()%recordsPerRelief == 0 {
-				c.relieve(t)
+				ld.relieve(t)
 			}
 			return nil
 		})
@@ -80,26 +80,26 @@ func (c *Catalog) loadQueues(t *Table, h *wire.TableHeader, r *snapshotReader) {
 	readKept(&t.state.Kept.Recent, h.GetKeptRecently())
 }
 
-func (c *Catalog) moveQueued(owner uint64, at segment.Ref, item string) {
+func (st *Storage) moveQueued(owner uint64, at segment.Ref, item string) {
 	if owner == verdictOwner {
-		c.verdicts.move(at, item)
+		st.leases.verdicts.move(at, item)
 		return
 	}
-	if t := c.wakeBriefly(TableID(owner)); t != nil {
+	if t := st.tables.wakeBriefly(TableID(owner)); t != nil {
 		for _, q := range t.state.Queues() {
 			if q.Move(owner, at, item) {
-				c.noteUnsaved(t)
+				st.tables.noteUnsaved(t)
 				return
 			}
 		}
 	}
 }
 
-func (c *Catalog) eachQueuedRef(visit func(segment.Ref)) {
-	for t := range c.TablesAfter(0) {
+func (st *Storage) eachQueuedRef(visit func(segment.Ref)) {
+	for t := range st.tables.TablesAfter(0) {
 		for _, q := range t.state.Queues() {
 			q.EachRef(visit)
 		}
 	}
-	c.verdicts.eachRef(visit)
+	st.leases.verdicts.eachRef(visit)
 }

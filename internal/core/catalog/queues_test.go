@@ -25,24 +25,24 @@ import (
 
 // housework returns commands that read queues or old verdicts, or that lead to those which do.
 func (s *scrambler) housework(c *backedUp) (commands []*wire.Command) {
-	t := pickOne(s, slices.Collect(c.TablesAfter(0)))
+	t := pickOne(s, slices.Collect(c.Reader().TablesAfter(0)))
 	switch n := s.IntN(40); {
 	case n < 3:
 		return c.backUp()
 	case n < 6:
-		return []*wire.Command{stepOf(wire.BackupStep_KIND_DELETE, pickOne(s, c.Backups().GetHolds()).GetId())}
+		return []*wire.Command{stepOf(wire.BackupStep_KIND_DELETE, pickOne(s, c.Reader().Backups().GetHolds()).GetId())}
 	case n < 10:
 		return []*wire.Command{stepOf(wire.BackupStep_KIND_RELEASE, 0)}
 	case n < 14:
-		return append(c.Condemnations(10)(), c.cutNext())
+		return append(c.Reader().Condemnations(10)(), c.cutNext())
 	case n < 18:
 		return []*wire.Command{
-			c.ofChain(&wire.ChainStep{Step: &wire.ChainStep_Settled{Settled: &wire.Settled{Name: c.Chain().LastNamed(), Count: c.Chain().GetNamed()}}}),
-			c.ofChain(&wire.ChainStep{Step: &wire.ChainStep_Agreed{Agreed: &wire.LinkDigest{Count: c.Chain().GetNamed()}}}),
+			c.ofChain(&wire.ChainStep{Step: &wire.ChainStep_Settled{Settled: &wire.Settled{Name: c.Reader().Chain().LastNamed(), Count: c.Reader().Chain().GetNamed()}}}),
+			c.ofChain(&wire.ChainStep{Step: &wire.ChainStep_Agreed{Agreed: &wire.LinkDigest{Count: c.Reader().Chain().GetNamed()}}}),
 		}
 	case n < 24:
 		through := t.state.Garbage.Collected() + s.Uint64N(6)
-		report := &wire.Collected{Table: uint64(t.state.TableID), Incarnation: c.Incarnation(), Through: through, Hold: []uint64{through - s.Uint64N(9)}, Freed: []uint64{s.Uint64N(through + 1)}}
+		report := &wire.Collected{Table: uint64(t.state.TableID), Incarnation: c.Reader().Incarnation(), Through: through, Hold: []uint64{through - s.Uint64N(9)}, Freed: []uint64{s.Uint64N(through + 1)}}
 		return []*wire.Command{{Op: &wire.Command_Collected{Collected: report}}}
 	case n < 25:
 		req := &tampv1.ReleaseUnneededRequest{Id: uint64(t.state.TableID), Through: t.state.UnneededLog.Collected() + s.Uint64N(3)}
@@ -50,7 +50,7 @@ func (s *scrambler) housework(c *backedUp) (commands []*wire.Command) {
 	case n < 29:
 		return []*wire.Command{{Op: &wire.Command_TakeBlock{TakeBlock: &tampv1.TakeBlockRequest{Count: 200}}}}
 	case n < 34:
-		for _, counter := range c.Overdue(c.TimeMs()) {
+		for _, counter := range c.Reader().Overdue(c.Reader().TimeMs()) {
 			commands = append(commands, &wire.Command{Op: &wire.Command_Expire{Expire: &wire.Expire{Counter: counter}}})
 		}
 	case len(s.leases) > 0:
@@ -66,12 +66,12 @@ func TestQueuesAndVerdictsOnDiskGiveTheSameOutcomesAndNeverWait(t *testing.T) {
 		c := newBackedUp()
 		s, r := &scrambler{Rand: rand.New(rand.NewPCG(seed, 2)), c: c.Catalog}, onDisk(t, newBackedUp().Catalog)
 		for i := range 1000 {
-			entry := &wire.Entry{TimeMs: c.TimeMs() + s.Int64N(6000)}
+			entry := &wire.Entry{TimeMs: c.Reader().TimeMs() + s.Int64N(6000)}
 			for range 2 {
 				entry.Commands = append(append(entry.Commands, s.command()), s.housework(c)...)
 			}
 			for _, cmd := range entry.Commands {
-				r.until(func() bool { return r.ReadyFor(cmd.Step()) })
+				r.until(func() bool { return r.Reader().ReadyFor(cmd.Step()) })
 			}
 			cold := r.Apply(table.CloneMessage(entry))
 			for i, outcome := range c.Apply(entry) {
@@ -82,7 +82,7 @@ func TestQueuesAndVerdictsOnDiskGiveTheSameOutcomesAndNeverWait(t *testing.T) {
 					t.Fatalf("seed %d: %v got %v, and %v from the disk", seed, entry.Commands[i], outcome, cold[i])
 				}
 			}
-			if _, stalls := r.pager.Counts(); stalls > 0 || r.Digest() != c.Digest() {
+			if _, stalls := r.state.pager.Counts(); stalls > 0 || r.Storage().Digest() != c.Storage().Digest() {
 				t.Fatalf("seed %d, entry %d: there were %d stalls, or the digests differ: %.2000v", seed, i, stalls, entry)
 			}
 			for range s.IntN(4) {
@@ -93,7 +93,7 @@ func TestQueuesAndVerdictsOnDiskGiveTheSameOutcomesAndNeverWait(t *testing.T) {
 			}
 			if s.IntN(50) == 0 {
 				r.restart()
-				if r.must(r.Check()); !bytes.Equal(snapshotOf(t, r.Catalog), snapshotOf(t, reloaded(t, c.Catalog))) {
+				if r.must(r.Reader().Check()); !bytes.Equal(snapshotOf(t, r.Catalog), snapshotOf(t, reloaded(t, c.Catalog))) {
 					t.Fatalf("seed %d, entry %d: the replicas differ", seed, i)
 				}
 				noteCoverage(r.Catalog, seen)
@@ -106,14 +106,14 @@ func TestQueuesAndVerdictsOnDiskGiveTheSameOutcomesAndNeverWait(t *testing.T) {
 }
 
 func noteCoverage(c *Catalog, seen map[string]bool) {
-	for t := range c.TablesAfter(0) {
+	for t := range c.Reader().TablesAfter(0) {
 		for i, name := range []string{"garbage", "unneeded", "lingering", "recent"} {
 			if t.state.Queues()[i].Dropped() > 0 {
 				seen[name] = true
 			}
 		}
 	}
-	for _, p := range c.verdicts.pages.All {
+	for _, p := range c.state.leases.verdicts.pages.All {
 		if p.verdicts == nil {
 			seen["cold verdicts"] = true
 		}
@@ -127,12 +127,12 @@ func withGarbageOnDisk(t *testing.T) *coldReplica {
 		applyOne(r.Catalog, &wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: name, Format: "f"}}}})
 	}
 	for range 2000 {
-		r.addGarbage(r.Table("paused"), nil, 0, 0, Successor{})
+		r.applier.addGarbage(r.Reader().Table("paused"), nil, 0, 0, Successor{})
 		for range 300 {
-			r.addGarbage(r.Table("busy"), nil, 0, 0, Successor{})
+			r.applier.addGarbage(r.Reader().Table("busy"), nil, 0, 0, Successor{})
 		}
 		r.sweep()
-		r.collected(&wire.Collected{Table: uint64(r.Table("busy").state.TableID), Incarnation: 1, Through: r.Table("busy").state.Garbage.Last()})
+		r.applier.collected(&wire.Collected{Table: uint64(r.Reader().Table("busy").state.TableID), Incarnation: 1, Through: r.Reader().Table("busy").state.Garbage.Last()})
 		r.clean()
 		r.clean()
 	}
@@ -144,10 +144,10 @@ func TestAPausedTablesGarbageKeepsNeitherMemoryNorWholeSegments(t *testing.T) {
 	r := withGarbageOnDisk(t)
 	r.sweep()
 	r.sweep()
-	if stored, live := r.pager.Writer().Bytes(); stored > 3*live || live > 300_000 || r.sleepers.tables != 2 || r.pager.DirtyBytes() > 0 {
-		t.Errorf("%d tables sleep, and %d bytes are stored for %d", r.sleepers.tables, stored, live)
+	if stored, live := r.state.pager.Writer().Bytes(); stored > 3*live || live > 300_000 || r.state.tables.sleepers.tables != 2 || r.state.pager.DirtyBytes() > 0 {
+		t.Errorf("%d tables sleep, and %d bytes are stored for %d", r.state.tables.sleepers.tables, stored, live)
 	}
-	r.must(r.Check())
+	r.must(r.Reader().Check())
 }
 
 func TestAFailedReadMakesNoFileAnOrphan(t *testing.T) {
@@ -160,11 +160,11 @@ func TestAFailedReadMakesNoFileAnOrphan(t *testing.T) {
 		c.do(c.beginIngest(200))
 		c.dropAll()
 		c.do(c.beginIngest(200))
-		paths := slices.Collect(c.Table("t").Known)
+		paths := slices.Collect(c.Reader().Table("t").Known)
 		r.restart()
 		var items []segment.Ref
-		r.EachRef(func(at segment.Ref) { items = append(items, at) })
-		r.verdicts.eachRef(func(at segment.Ref) {
+		r.Storage().EachRef(func(at segment.Ref) { items = append(items, at) })
+		r.state.leases.verdicts.eachRef(func(at segment.Ref) {
 			items = slices.DeleteFunc(items, func(other segment.Ref) bool { return other == at })
 		})
 		if damaged == len(items) {
@@ -175,7 +175,7 @@ func TestAFailedReadMakesNoFileAnOrphan(t *testing.T) {
 		var orphans []string
 		err := func() (err error) {
 			defer pager.Catch(&err)
-			orphans = collect.NewSweep(r.Sweep([]TableID{rules.MaxShards})).Orphans(paths)
+			orphans = collect.NewSweep(r.Reader().Sweep([]TableID{rules.MaxShards})).Orphans(paths)
 			return nil
 		}()
 		if !errors.Is(err, segment.ErrDamaged) || len(orphans) > 0 || len(paths) != 600 {
@@ -191,23 +191,23 @@ func TestARemovalThatADoorHasLocatedReadsNoGarbageOnTheLoop(t *testing.T) {
 		c := newBackedUp()
 		r := onDisk(t, c.Catalog)
 		c.do(c.beginIngest(1))
-		path := slices.Collect(c.Table("t").Known)[0]
+		path := slices.Collect(c.Reader().Table("t").Known)[0]
 		for range 100 {
 			names := garbage.AppendFile(nil, table.ImportedOrigin, "input")
-			c.addGarbage(c.Table("t"), names, 1, 1, Successor{From: Origin{Incarnation: 1, Counter: 1}, At: Place{Position: 1}})
+			c.applier.addGarbage(c.Reader().Table("t"), names, 1, 1, Successor{From: Origin{Incarnation: 1, Counter: 1}, At: Place{Position: 1}})
 			r.sweep()
 		}
 		r.restart()
 		removal := &tampv1.FileRemoval{Path: path}
-		req := &tampv1.AlterTableRequest{Table: "t", Id: rules.MaxShards, Revision: r.Table("t").state.Revision, Remove: removal}
+		req := &tampv1.AlterTableRequest{Table: "t", Id: rules.MaxShards, Revision: r.Reader().Table("t").state.Revision, Remove: removal}
 		cmd := &wire.Command{Op: &wire.Command_AlterTable{AlterTable: req}}
 		if located == 1 {
-			removal.In, cmd.FoundInputs = r.Table("t").Image().Locate(removal)
+			removal.In, cmd.FoundInputs = r.Reader().Table("t").Image().Locate(removal)
 		}
-		r.until(func() bool { return r.ReadyFor(cmd.Step()) })
+		r.until(func() bool { return r.Reader().ReadyFor(cmd.Step()) })
 		reason := r.Apply(&wire.Entry{Commands: []*wire.Command{cmd}})[0].GetRefusal().GetReason()
 		var stalls uint64
-		if reads[located], stalls = r.pager.Counts(); stalls > 0 || !strings.Contains(reason, "100 files that it was merged from") {
+		if reads[located], stalls = r.state.pager.Counts(); stalls > 0 || !strings.Contains(reason, "100 files that it was merged from") {
 			t.Errorf("after %d stalls: %q", stalls, reason)
 		}
 	}
@@ -224,15 +224,15 @@ func TestARemovalThatADoorHasLocatedReadsLittleOfADeepCell(t *testing.T) {
 		for range 20 {
 			c.do(c.beginIngest(500))
 		}
-		path := slices.Collect(c.Table("t").Known)[5000]
+		path := slices.Collect(c.Reader().Table("t").Known)[5000]
 		r.restart()
 		removal := &tampv1.FileRemoval{Path: path, Force: force}
-		req := &tampv1.AlterTableRequest{Table: "t", Id: rules.MaxShards, Revision: r.Table("t").state.Revision, Remove: removal}
+		req := &tampv1.AlterTableRequest{Table: "t", Id: rules.MaxShards, Revision: r.Reader().Table("t").state.Revision, Remove: removal}
 		cmd := &wire.Command{Op: &wire.Command_AlterTable{AlterTable: req}}
-		removal.In, cmd.FoundInputs = r.Table("t").Image().Locate(removal)
-		r.until(func() bool { return r.ReadyFor(cmd.Step()) })
+		removal.In, cmd.FoundInputs = r.Reader().Table("t").Image().Locate(removal)
+		r.until(func() bool { return r.Reader().ReadyFor(cmd.Step()) })
 		reason := r.Apply(&wire.Entry{Commands: []*wire.Command{cmd}})[0].GetRefusal().GetReason()
-		if reads, stalls := r.pager.Counts(); stalls > 0 || reads > 20 || reason != "" || r.Table("t").Files() != 9999 {
+		if reads, stalls := r.state.pager.Counts(); stalls > 0 || reads > 20 || reason != "" || r.Reader().Table("t").Files() != 9999 {
 			t.Errorf("after %d reads and %d stalls: %q", reads, stalls, reason)
 		}
 	}
@@ -250,8 +250,8 @@ func TestARootWithManyChangedTablesLosesNone(t *testing.T) {
 	for i := range tables {
 		c.do(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: fmt.Sprint("t", i), Format: "f"}}}})
 	}
-	before := c.Digest()
-	if r.restart(); r.Table("t0") == nil || r.Table("t").Files() != 1 || r.Digest() != before {
+	before := c.Storage().Digest()
+	if r.restart(); r.Reader().Table("t0") == nil || r.Reader().Table("t").Files() != 1 || r.Storage().Digest() != before {
 		t.Fatal("the state is not that of the checkpoint")
 	}
 }
@@ -261,7 +261,7 @@ func TestATableThatHasFallenAsleepKeepsNoView(t *testing.T) {
 	r := onDisk(t, newBackedUp().Catalog)
 	r.sweep()
 	r.sweep()
-	stray := r.Table("t")
+	stray := r.Reader().Table("t")
 	image := weak.Make(stray.Image())
 	stray.used = false // A snapshot takes an image with no use.
 	r.sweep()
@@ -293,7 +293,7 @@ func BenchmarkTenMinutesOfGarbageAndVerdicts(b *testing.B) {
 			r := &coldReplica{New(0, 1, nil), b, segment.NewMemory()}
 			before := heap(r)
 			if where == "disk" {
-				r.UseDisk(segment.NewWriter(r.store))
+				r.Storage().UseDisk(segment.NewWriter(r.store))
 			}
 			for i := range tables {
 				applyOne(r.Catalog, &wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: fmt.Sprint("t", i), Format: "f"}}}})
@@ -303,25 +303,25 @@ func BenchmarkTenMinutesOfGarbageAndVerdicts(b *testing.B) {
 			for i := range reports {
 				for range jobsEach {
 					n := zipf.Uint64()
-					t := r.table(r.tableID(n + 1))
-					r.addGarbage(t, names, 10, 10, Successor{})
+					t := r.state.tables.table(r.state.tableID(n + 1))
+					r.applier.addGarbage(t, names, 10, 10, Successor{})
 					reports[i][n] = t.state.Garbage.Last()
 					for range 11 {
-						r.lastCounter++
-						r.verdicts.record(r.lastCounter, committedVerdict(1, 1), 0)
+						r.state.lastCounter++
+						r.state.leases.verdicts.record(r.state.lastCounter, committedVerdict(1, 1), 0)
 					}
 				}
 				r.sweep()
 			}
 			b.ReportMetric(float64(time.Since(start))/jobs, "ns-to-add/job")
 			b.ReportMetric((heap(r)-before)/jobs, "heap-B/job")
-			root, _ := r.Checkpoint().WriteTo(io.Discard)
+			root, _ := r.Storage().Checkpoint().WriteTo(io.Discard)
 			b.ReportMetric(float64(root)/1e6, "root-MB")
 			start = time.Now()
 			for i := range reports {
 				entry := &wire.Entry{}
 				for n, through := range reports[i] {
-					report := &wire.Collected{Table: uint64(r.tableID(uint64(n) + 1)), Incarnation: 1, Through: through}
+					report := &wire.Collected{Table: uint64(r.state.tableID(uint64(n) + 1)), Incarnation: 1, Through: through}
 					if through > 0 {
 						entry.Commands = append(entry.Commands, &wire.Command{Op: &wire.Command_Collected{Collected: report}})
 					}
@@ -329,9 +329,9 @@ func BenchmarkTenMinutesOfGarbageAndVerdicts(b *testing.B) {
 				r.replay(wire.EncodeEntry(entry))
 				r.sweep()
 			}
-			reads, _ := r.pager.Counts()
+			reads, _ := r.state.pager.Counts()
 			b.ReportMetric(float64(time.Since(start))/jobs, "ns-to-drop/job")
-			if b.ReportMetric(float64(reads)/jobs, "reads/job"); r.GarbageFiles() > 0 {
+			if b.ReportMetric(float64(reads)/jobs, "reads/job"); r.Reader().GarbageFiles() > 0 {
 				b.Fatal("garbage is left")
 			}
 		})
@@ -348,19 +348,19 @@ func TestAFullPageOfVerdictsStaysInMemoryWhileABlockInItIsOpen(t *testing.T) {
 	release := func(token *tampv1.Token) {
 		c.do(&wire.Command{Op: &wire.Command_Release{Release: &tampv1.ReleaseRequest{Token: token}}})
 	}
-	for c.lastCounter < verdictsPerPage-2 {
+	for c.state.lastCounter < verdictsPerPage-2 {
 		release(take(1))
 	}
 	block := take(2)
 	release(&tampv1.Token{Incarnation: 1, Counter: verdictsPerPage + 1, TableId: rules.MaxShards})
-	for c.lastCounter < 2*verdictsPerPage {
+	for c.state.lastCounter < 2*verdictsPerPage {
 		release(take(1))
 	}
-	r.Checkpoint()
+	r.Storage().Checkpoint()
 	r.sweep()
 	release(block)
-	if _, stalls := r.pager.Counts(); stalls > 0 || len(c.verdicts.full) != 2 {
-		t.Errorf("there were %d stalls, and %d pages are full", stalls, len(c.verdicts.full))
+	if _, stalls := r.state.pager.Counts(); stalls > 0 || len(c.state.leases.verdicts.full) != 2 {
+		t.Errorf("there were %d stalls, and %d pages are full", stalls, len(c.state.leases.verdicts.full))
 	}
 }
 
@@ -378,8 +378,8 @@ func TestAReleaseOfManyStepsLooksAtEveryLingeringFile(t *testing.T) {
 	c.dropAll()
 	c.finishTidying()
 	for i, want := range []uint64{0, files, 2 * files} {
-		if c.end(uint64(3 - i)); c.GarbageFiles() != want || c.Check() != nil {
-			t.Fatalf("once backup %d has ended, %d files are garbage, not %d: %v", 3-i, c.GarbageFiles(), want, c.Check())
+		if c.end(uint64(3 - i)); c.Reader().GarbageFiles() != want || c.Reader().Check() != nil {
+			t.Fatalf("once backup %d has ended, %d files are garbage, not %d: %v", 3-i, c.Reader().GarbageFiles(), want, c.Reader().Check())
 		}
 	}
 }

@@ -72,7 +72,7 @@ func (s *scrambler) result(lease *wire.Outcome, t *Table) *wire.Command {
 	req := &tampv1.CommitRequest{Token: lease.GetLease().GetToken()}
 	prefix := rules.Prefix("tamp", TableID(lease.GetTableId()), req.GetToken())
 	inputs := Unpack(lease.GetPackedInputs(), "tamp", TableID(lease.GetTableId()))
-	if quarantined := pickOne(s, s.c.WaitingJobs()); len(inputs) == 0 && quarantined != nil && s.IntN(3) == 0 {
+	if quarantined := pickOne(s, s.c.Reader().WaitingJobs()); len(inputs) == 0 && quarantined != nil && s.IntN(3) == 0 {
 		inputs = Unpack(quarantined.inputs, "tamp", quarantined.Table.state.TableID)
 		req.Replaces = inputs[0].GetFiles()[0].GetPath()
 	}
@@ -85,7 +85,7 @@ func (s *scrambler) result(lease *wire.Outcome, t *Table) *wire.Command {
 			req.Producer, req.Sequence = "p", uint64(s.paths)
 		}
 		if s.IntN(8) == 0 {
-			req.Replace = &tampv1.Replacement{TableId: uint64(t.state.TableID), Incarnation: s.c.Incarnation(), Cells: s.cells(), Version: new(uint64(t.state.Version))}
+			req.Replace = &tampv1.Replacement{TableId: uint64(t.state.TableID), Incarnation: s.c.Reader().Incarnation(), Cells: s.cells(), Version: new(uint64(t.state.Version))}
 			for _, v := range t.scanCells(req.Replace.Cells, 1000, 1000).versions {
 				req.Replace.Read = append(req.Replace.Read, &tampv1.CellVersion{Window: v.Window, Written: uint64(v.written)})
 			}
@@ -109,7 +109,7 @@ func (s *scrambler) result(lease *wire.Outcome, t *Table) *wire.Command {
 
 func (s *scrambler) command() *wire.Command {
 	name := pickOne(s, []string{"newest", "appended"})
-	t := s.c.Table(name)
+	t := s.c.Reader().Table(name)
 	if t == nil {
 		spec := &tampv1.TableSpec{Name: name, Format: "f"}
 		if name == "appended" {
@@ -137,7 +137,7 @@ func (s *scrambler) command() *wire.Command {
 		return len(runs) < 1+s.IntN(4)
 	})
 	lease, path := pickOne(s, s.leases[max(0, len(s.leases)-6):]), pickOne(s, pickOne(s, runs).GetFiles()).GetPath()
-	job := pickOne(s, s.c.allJobs())
+	job := pickOne(s, s.c.state.allJobs())
 	alter := &tampv1.AlterTableRequest{Table: name, Id: id, Revision: t.state.Revision}
 	switch n := s.IntN(100); {
 	case n < 18:
@@ -150,7 +150,7 @@ func (s *scrambler) command() *wire.Command {
 	case n < 73 && job != nil:
 		return &wire.Command{Op: &wire.Command_Grant{Grant: &wire.Grant{Table: uint64(job.Table.state.TableID), Job: uint64(job.ID), Call: s.Uint64()}}}
 	case n < 79:
-		step := &wire.MergeStep{Table: id, Merge: uint64(pickOne(s, s.c.Merges()).ID()), Window: window, Positions: positions, Round: s.round(runs)}
+		step := &wire.MergeStep{Table: id, Merge: uint64(pickOne(s, s.c.Reader().Merges()).ID()), Window: window, Positions: positions, Round: s.round(runs)}
 		return &wire.Command{Op: &wire.Command_MergeStep{MergeStep: step}}
 	case n < 84 && lease != nil:
 		release := &tampv1.ReleaseRequest{Token: lease.GetLease().GetToken(), Cause: tampv1.ReleaseCause(s.IntN(5)), BadPath: path}
@@ -178,12 +178,12 @@ func (s *scrambler) command() *wire.Command {
 
 // next applies an entry, and returns it as the log holds it.
 func (s *scrambler) next() []byte {
-	entry := &wire.Entry{TimeMs: s.c.TimeMs() + s.Int64N(500)}
+	entry := &wire.Entry{TimeMs: s.c.Reader().TimeMs() + s.Int64N(500)}
 	for range 1 + s.IntN(3) {
 		entry.Commands = append(entry.Commands, s.command())
 	}
 	for _, cmd := range entry.Commands {
-		s.c.Work(cmd)
+		s.c.Reader().Work(cmd)
 	}
 	data := wire.EncodeEntry(entry)
 	for _, outcome := range s.c.Apply(entry) {
@@ -218,7 +218,7 @@ func (s *scrambler) applyBesideAFollower(t *testing.T, seed uint64) {
 			}
 		}
 	}
-	if s.c.totals.GetCommittedJobs() == 0 {
+	if s.c.state.totals.GetCommittedJobs() == 0 {
 		t.Errorf("seed %d committed no job", seed)
 	}
 }

@@ -70,7 +70,7 @@ func TestATableWithOldDefaultsRefusesARangeThatVeryLikelyStartsInsideAWindow(t *
 				applyLines(t, c, fmt.Sprintf(`alter_table {table: "t" id: 64 retention {seconds: 1 cutoff: 1 %s}}`, test.retention))
 			}
 			filter := &tampv1.ListFilesRequest{MinWindow: new(midnight + test.start)}
-			doubt, err := listing.Judge(c.Table("t").ImageFor(filter), filter)
+			doubt, err := listing.Judge(c.Reader().Table("t").ImageFor(filter), filter)
 			if test.doubted {
 				if err != nil || doubt == "" {
 					t.Errorf("got %v, and the doubt %q", err, doubt)
@@ -113,7 +113,7 @@ func TestTheStartsOfJoinedWindowsShowNoLength(t *testing.T) {
 		applyLines(t, c, fmt.Sprintf(`commit {#%d@0 runs {window: %d file(%[1]d, a, 1, a, z)}}`, 2+i, midnight+i*joined))
 	}
 	hour := &tampv1.ListFilesRequest{MinWindow: new(int64(midnight + 2*joined + table.HourSeconds))}
-	if _, err := listing.Judge(c.Table("t").ImageFor(hour), hour); err != nil {
+	if _, err := listing.Judge(c.Reader().Table("t").ImageFor(hour), hour); err != nil {
 		t.Error(err)
 	}
 }
@@ -123,7 +123,7 @@ func TestAnotherPartitionsWindowsExcuseNoStart(t *testing.T) {
 	c := withWindows(t, midnight, []int64{-table.DaySeconds, 0})
 	applyLines(t, c, fmt.Sprintf(`commit {#4@0 runs {partition: "other" window: %d file(4, a, 1, a, z)}}`, midnight+5*table.HourSeconds))
 	filter := &tampv1.ListFilesRequest{Partition: new(""), MinWindow: new(int64(midnight + 5*table.HourSeconds))}
-	if _, err := listing.Judge(c.Table("t").ImageFor(filter), filter); err == nil {
+	if _, err := listing.Judge(c.Reader().Table("t").ImageFor(filter), filter); err == nil {
 		t.Error("a listing of one partition may start inside its day")
 	}
 	applyLines(t, c, `alter_table {table: "t" id: 64 retention {window_seconds: 86400}}`)
@@ -167,7 +167,7 @@ func monthlyGrid(months int) windowGrid {
 
 func judgeStart(c *Catalog, start int64) (doubt string, err error) {
 	filter := &tampv1.ListFilesRequest{MinWindow: &start}
-	return listing.Judge(c.Table("t").ImageFor(filter), filter)
+	return listing.Judge(c.Reader().Table("t").ImageFor(filter), filter)
 }
 
 // eachSparseTable calls visit with tables that have some of a grid's first 12 windows, and the numbers of those.
@@ -243,7 +243,7 @@ func TestKnownBugAfterAJoinAListingOfOneHourIsRefused(t *testing.T) {
 	applyLines(t, c, `create_table {spec {name: "t" format: "f"}}`, fmt.Sprintf(
 		`import {table: "t" id: 64 joining {keys_decide_windows: true joined {seconds: 86400 before: %d}} runs {window: %d old(a)}}`, day+table.DaySeconds, day+table.HourSeconds))
 	hour := &tampv1.ListFilesRequest{MinWindow: new(int64(day + table.HourSeconds)), MaxWindow: new(int64(day + table.HourSeconds))}
-	_, err := listing.Judge(c.Table("t").ImageFor(hour), hour)
+	_, err := listing.Judge(c.Reader().Table("t").ImageFor(hour), hour)
 	if err != nil && !strings.Contains(err.Error(), "are joined in one cell") {
 		t.Fatal(err)
 	}

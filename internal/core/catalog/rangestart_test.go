@@ -14,7 +14,7 @@ import (
 )
 
 func declareLength(t *testing.T, c *Catalog, seconds int64) {
-	applyLines(t, c, fmt.Sprintf(`alter_table {table: "t" id: 64 revision: %d retention {window_seconds: %d}}`, c.Table("t").state.Revision, seconds))
+	applyLines(t, c, fmt.Sprintf(`alter_table {table: "t" id: 64 revision: %d retention {window_seconds: %d}}`, c.Reader().Table("t").state.Revision, seconds))
 }
 
 // Each partition has windows of its own length and zone, and the test knows where they end.
@@ -120,7 +120,7 @@ func TestAReplacementFromInsideAWindowIsRefusedInAnOldTableToo(t *testing.T) {
 		c := withWindows(t, midnight, []int64{0})
 		applyOne(c, &wire.Command{Op: &wire.Command_CopyCluster{CopyCluster: &wire.ClusterRecord{Level: level}}})
 		applyLines(t, c, fmt.Sprintf(`commit {#3@0 runs {window: %d file(3, a, 1, a, z)} replace {table_id: 64 incarnation: 1 version: 1 cells {min_window: %[1]d}}}`, midnight+3*table.HourSeconds))
-		if runs := int(c.Table("t").Info().GetRuns()); runs != want {
+		if runs := int(c.Reader().Table("t").Info().GetRuns()); runs != want {
 			t.Errorf("at level %d the table has %d runs, want %d", level, runs, want)
 		}
 	}
@@ -142,7 +142,7 @@ func TestOnlyNewTablesAndClustersStartWithTheSafeDefaults(t *testing.T) {
 	} {
 		c := NewAtLevel(test.level, 0, 1, &tampv1.Settings{SafeDefaults: test.cluster})
 		applyLines(t, c, "create_table {"+test.request+"}")
-		if got := c.Table("t").Spec().GetSafeDefaults(); got != test.want {
+		if got := c.Reader().Table("t").Spec().GetSafeDefaults(); got != test.want {
 			t.Errorf("%s has the safe defaults: %t", name, got)
 		}
 	}
@@ -164,7 +164,7 @@ func TestOneWindowAloneIsRefusedIfItIsInsideAnother(t *testing.T) {
 	declareLength(t, c, 6*hour)
 	for offset, passes := range map[int64]bool{-1: true, 0: true, hour: false, 3 * hour: true, 9*hour - 1: false, 9 * hour: true} {
 		filter := &tampv1.ListFilesRequest{MinWindow: new(midnight + offset), MaxWindow: new(midnight + offset)}
-		if _, err := listing.Judge(c.Table("t").ImageFor(filter), filter); (err == nil) != passes {
+		if _, err := listing.Judge(c.Reader().Table("t").ImageFor(filter), filter); (err == nil) != passes {
 			t.Errorf("the window %d s after midnight: got %v", offset, err)
 		}
 	}

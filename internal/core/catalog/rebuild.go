@@ -20,8 +20,8 @@ import (
 const namedUnreadable = 100
 
 // isRebuild is false below level 5, where members of the earlier release ignore the field.
-func (c *Catalog) isRebuild(req *wire.Result) bool {
-	return req.Rare.GetRebuild() != tampv1.Rebuild_REBUILD_UNSPECIFIED && c.Level() >= wire.Level5
+func (ss *shardState) isRebuild(req *wire.Result) bool {
+	return req.Rare.GetRebuild() != tampv1.Rebuild_REBUILD_UNSPECIFIED && ss.Level() >= wire.Level5
 }
 
 // differenceFrom says why a file is not shown to have the rows of a lost one, or returns "".
@@ -66,7 +66,7 @@ func (t *Table) findLost(path string, cell Cell) (lost lostFile, found bool) {
 }
 
 // commitRebuild returns nil if the result's file has taken the place of the one that it names, and otherwise the answer.
-func (c *Catalog) commitRebuild(l *lease, req *wire.Result, from Origin) *wire.Outcome {
+func (ap *applier) commitRebuild(l *lease, req *wire.Result, from Origin) *wire.Outcome {
 	t, out, path := l.table, sumRuns(req.Runs), req.Rare.GetReplaces()
 	if out.Runs != 1 || out.Files != 1 || req.Producer != "" || req.Drops != (wire.Drops{}) {
 		return invalid("a rebuild is one run of one file, with no producer and no drops")
@@ -74,57 +74,57 @@ func (c *Catalog) commitRebuild(l *lease, req *wire.Result, from Origin) *wire.O
 	run := runstore.First(req.Runs)
 	lost, found := t.findLost(path, run.Cell)
 	if !found {
-		return c.refuseForGood(l, req, invalid("%q is no live file of %s", path, run.Describe()))
+		return ap.refuseForGood(l, req, invalid("%q is no live file of %s", path, run.Describe()))
 	}
 	old, f := lost.file(), run.AppendFiles(nil)[0]
 	exact := req.Rare.GetRebuild() != tampv1.Rebuild_REBUILD_INEXACT
 	switch difference := t.differenceFrom(old, &f); {
 	case from.Counter <= old.Origin.Counter:
 		// The collector keeps ancestors until it has checked the files with later tokens.
-		return c.refuseForGood(l, req, invalid("the lease is older than %q, so begin another", path))
+		return ap.refuseForGood(l, req, invalid("the lease is older than %q, so begin another", path))
 	case exact && difference != "":
-		return c.refuseForGood(l, req, invalid("the file is not shown to have the rows of %q: %s", path, difference))
+		return ap.refuseForGood(l, req, invalid("the file is not shown to have the rows of %q: %s", path, difference))
 	case f.MinKey < old.MinKey || f.MaxKey > old.MaxKey:
-		return c.refuseForGood(l, req, invalid("the file has keys outside the range of %q", path))
+		return ap.refuseForGood(l, req, invalid("the file has keys outside the range of %q", path))
 	}
 	if fault := l.checkRefused(req); fault != nil {
 		return fault
 	}
 	if reason := t.state.NoWrites(); reason != "" {
-		return c.endLate(l, reason)
+		return ap.endLate(l, reason)
 	}
-	c.standIn(t, lost, f, from, exact)
+	ap.standIn(t, lost, f, from, exact)
 	return nil
 }
 
 // standIn puts a file in the place of a lost one. One with other rows counts as a write to the cell.
-func (c *Catalog) standIn(t *Table, lost lostFile, f File, from Origin, sameRows bool) {
+func (ap *applier) standIn(t *Table, lost lostFile, f File, from Origin, sameRows bool) {
 	run, old := lost.run, lost.file()
-	c.cancelIn(t, func(s Span) bool { return s.Cell == run.Cell && s.Holds(run.Position) })
-	c.discardMerged(t, c.leaving(string(runstore.AppendPartial(nil, run.Place, []File{*old}))), nil, runstore.Making{}, Successor{From: from, At: run.Place})
-	c.raiseVersion(t)
+	ap.cancelIn(t, func(s Span) bool { return s.Cell == run.Cell && s.Holds(run.Position) })
+	ap.discardMerged(t, ap.holds.leaving(string(runstore.AppendPartial(nil, run.Place, []File{*old}))), nil, runstore.Making{}, Successor{From: from, At: run.Place})
+	ap.raiseVersion(t)
 	f.Maker, f.Flags = runstore.Maker{Origin: from}, f.Flags|old.Flags&runstore.HidesDeleted
 	if sameRows {
 		// What the catalog knows of the rows still holds. Only a deletion must look again, since it also judges a file's bytes.
-		f.Flags, f.Folded = f.Flags|old.Flags&(runstore.Purged|runstore.HasFolded), old.Folded
+		f.Flags, f.Folded, f.Offsets = f.Flags|old.Flags&(runstore.Purged|runstore.HasFolded), old.Folded, old.Offsets
 	}
 	*old = f
-	c.observer.Freed(t, run.Span(), c.replaceRuns(t, run.Span(), t.state.AppendLive(nil, run.Place, run.Facts(), lost.files)))
+	ap.observer.Freed(t, run.Span(), ap.replaceRuns(t, run.Span(), t.state.AppendLive(nil, run.Place, run.Facts(), lost.files)))
 	if !sameRows {
-		c.noteWritten(t, run.Cell)
+		ap.noteWritten(t, run.Cell)
 		t.forgetCommits()
 	}
-	c.noteNoLongerListed(t, lost.path)
+	ap.history.noteNoLongerListed(t, lost.path)
 }
 
 // mayBeReplayOfLost reports whether a result has a producer, in a shard that lists files which were given up.
-func (c *Catalog) mayBeReplayOfLost(req *wire.Result) bool {
-	return req.Producer != "" && len(c.GivenUpFiles().GetUnreadable()) > 0
+func (hist *shardHistory) mayBeReplayOfLost(req *wire.Result) bool {
+	return req.Producer != "" && len(hist.GivenUpFiles().GetUnreadable()) > 0
 }
 
 // needsOfRebuild reads the cells in which a rebuild or a replay may find a lost file.
-func (c *Catalog) needsOfRebuild(t *Table, req *wire.Result) {
-	if !c.isRebuild(req) && (!c.mayBeReplayOfLost(req) || c.unreadableIndex(t) < 0 || req.Sequence > t.Sequence(req.Producer)) {
+func (la *lookahead) needsOfRebuild(t *Table, req *wire.Result) {
+	if !la.isRebuild(req) && (!la.history.mayBeReplayOfLost(req) || la.history.unreadableIndex(t) < 0 || req.Sequence > t.Sequence(req.Producer)) {
 		return
 	}
 	for run := range runstore.Each(req.Runs) {
@@ -141,21 +141,21 @@ func (c *Catalog) needsOfRebuild(t *Table, req *wire.Result) {
 // replayLost is for a result whose sequence is used. It puts the result's files in the places of given-up files with the
 // same rows, and reports whether there were any. The result's other files are not listed, so it must be known that
 // the table has their rows already: the result must be just like the commit that it replays.
-func (c *Catalog) replayLost(l *lease, req *wire.Result, from Origin) bool {
+func (ap *applier) replayLost(l *lease, req *wire.Result, from Origin) bool {
 	t := l.table
-	if !c.mayBeReplayOfLost(req) || c.unreadableIndex(t) < 0 || req.Rare.GetColumns() != nil || t.state.NoWrites() != "" || l.checkRefused(req) != nil {
+	if !ap.history.mayBeReplayOfLost(req) || ap.history.unreadableIndex(t) < 0 || req.Rare.GetColumns() != nil || t.state.NoWrites() != "" || l.checkRefused(req) != nil {
 		return false
 	}
-	matches, files := c.matchGivenUp(t, req, from, func(lost, f *File) bool { return t.differenceFrom(lost, f) == "" })
-	difference, alike := t.state.FindProducer(req.Producer).Compare(req.Stride(), c.summaryOf(t, req))
+	matches, files := ap.matchGivenUp(t, req, from, func(lost, f *File) bool { return t.differenceFrom(lost, f) == "" })
+	difference, alike := t.state.FindProducer(req.Producer).Compare(req.Stride(), ap.summaryOf(t, req))
 	if difference != "" {
-		matches = c.matchBeforeDrop(t, req, from)
+		matches = ap.matchBeforeDrop(t, req, from)
 	} else if !alike && len(matches) < files {
 		return false
 	}
 	for _, m := range matches {
 		lost, _ := t.findLost(m.path, m.cell)
-		c.standIn(t, lost, m.file, from, true)
+		ap.standIn(t, lost, m.file, from, true)
 	}
 	return len(matches) > 0
 }
@@ -168,12 +168,12 @@ type replayMatch struct {
 }
 
 // matchGivenUp pairs a result's files with given-up ones, and counts all the result's files.
-func (c *Catalog) matchGivenUp(t *Table, req *wire.Result, from Origin, isLike func(lost, f *File) bool) (matches []replayMatch, files int) {
+func (ap *applier) matchGivenUp(t *Table, req *wire.Result, from Origin, isLike func(lost, f *File) bool) (matches []replayMatch, files int) {
 	taken := map[string]bool{}
 	for run := range runstore.Each(req.Runs) {
 		for _, f := range run.AppendFiles(nil) {
 			files++
-			if path := c.givenUpLike(t, run.Cell, from, taken, func(lost *File) bool { return isLike(lost, &f) }); path != "" {
+			if path := ap.givenUpLike(t, run.Cell, from, taken, func(lost *File) bool { return isLike(lost, &f) }); path != "" {
 				matches, taken[path] = append(matches, replayMatch{path, run.Cell, f}), true
 			}
 		}
@@ -184,8 +184,8 @@ func (c *Catalog) matchGivenUp(t *Table, req *wire.Result, from Origin, isLike f
 // matchBeforeDrop is for a replay that must leave out a column which its original had, and so has other digests.
 // The digests that the table remembers of that sequence still show which token's files the original was. The replay must have as
 // many rows in each cell, and a file with the row count and the key range of each that is lost.
-func (c *Catalog) matchBeforeDrop(t *Table, req *wire.Result, from Origin) []replayMatch {
-	producer, replay := t.state.FindProducer(req.Producer), c.summaryOf(t, req)
+func (ap *applier) matchBeforeDrop(t *Table, req *wire.Result, from Origin) []replayMatch {
+	producer, replay := t.state.FindProducer(req.Producer), ap.summaryOf(t, req)
 	digests := replay.Has & (table.SummaryDigest | table.SummaryColumnDigest)
 	replay.Has &^= digests
 	if difference, _ := producer.Compare(req.Stride(), replay); difference != "" || !table.HasDroppedColumns(t.state.Spec) {
@@ -195,18 +195,18 @@ func (c *Catalog) matchBeforeDrop(t *Table, req *wire.Result, from Origin) []rep
 		return lost.Rows == f.Rows && lost.MinKey == f.MinKey && lost.MaxKey == f.MaxKey
 	}
 	var candidates []Origin
-	c.matchGivenUp(t, req, from, func(lost, f *File) bool {
-		if hasShapeOf(lost, f) && IsGivenUp(c.GivenUpFiles(), t.state.Path(lost.Origin, lost.Name)) && !slices.Contains(candidates, lost.Origin) {
+	ap.matchGivenUp(t, req, from, func(lost, f *File) bool {
+		if hasShapeOf(lost, f) && IsGivenUp(ap.history.GivenUpFiles(), t.state.Path(lost.Origin, lost.Name)) && !slices.Contains(candidates, lost.Origin) {
 			candidates = append(candidates, lost.Origin)
 		}
 		return false
 	})
 	for _, original := range candidates {
-		live, givenUp := c.liveFilesOf(t, req, original)
+		live, givenUp := ap.liveFilesOf(t, req, original)
 		if difference, _ := producer.Compare(req.Stride(), live); difference != "" || live.Has&digests != digests {
 			continue
 		}
-		if matches, _ := c.matchGivenUp(t, req, from, func(lost, f *File) bool { return lost.Origin == original && hasShapeOf(lost, f) }); len(matches) == givenUp {
+		if matches, _ := ap.matchGivenUp(t, req, from, func(lost, f *File) bool { return lost.Origin == original && hasShapeOf(lost, f) }); len(matches) == givenUp {
 			return matches
 		}
 	}
@@ -214,7 +214,7 @@ func (c *Catalog) matchBeforeDrop(t *Table, req *wire.Result, from Origin) []rep
 }
 
 // liveFilesOf sums a token's live files in the cells of a result, and counts those of them that were given up.
-func (c *Catalog) liveFilesOf(t *Table, req *wire.Result, token Origin) (_ table.IngestSummary, givenUp int) {
+func (ap *applier) liveFilesOf(t *Table, req *wire.Result, token Origin) (_ table.IngestSummary, givenUp int) {
 	var packed []byte
 	seen := map[Position]bool{}
 	for run := range runstore.Each(req.Runs) {
@@ -226,7 +226,7 @@ func (c *Catalog) liveFilesOf(t *Table, req *wire.Result, token Origin) (_ table
 	}
 	for run := range runstore.Each(string(packed)) {
 		for f := range run.EachFile() {
-			if IsGivenUp(c.GivenUpFiles(), t.state.Path(f.Origin, f.Name)) {
+			if IsGivenUp(ap.history.GivenUpFiles(), t.state.Path(f.Origin, f.Name)) {
 				givenUp++
 			}
 		}
@@ -235,13 +235,13 @@ func (c *Catalog) liveFilesOf(t *Table, req *wire.Result, token Origin) (_ table
 }
 
 // givenUpLike returns the path of a live file from before a token that was given up, is not taken, and passes a test. It may be "".
-func (c *Catalog) givenUpLike(t *Table, cell Cell, from Origin, taken map[string]bool, isLike func(*File) bool) string {
+func (ap *applier) givenUpLike(t *Table, cell Cell, from Origin, taken map[string]bool, isLike func(*File) bool) string {
 	for run := range t.state.LiveRunsIn(t.state.CellsAround(cell)) {
 		for f := range run.EachFile() {
 			if f.Origin.Counter >= from.Counter || !isLike(f) {
 				continue
 			}
-			if path := t.state.Path(f.Origin, f.Name); !taken[path] && IsGivenUp(c.GivenUpFiles(), path) {
+			if path := t.state.Path(f.Origin, f.Name); !taken[path] && IsGivenUp(ap.history.GivenUpFiles(), path) {
 				return path
 			}
 		}
@@ -251,8 +251,8 @@ func (c *Catalog) givenUpLike(t *Table, cell Cell, from Origin, taken map[string
 
 // mayHaveLostRowsOf reports whether the rows of a replay may be only in a file that was given up. The replay must then not
 // be called a duplicate, which would tell its writer that they are saved.
-func (c *Catalog) mayHaveLostRowsOf(t *Table, req *wire.Result) bool {
-	if c.unreadableIndex(t) < 0 {
+func (ap *applier) mayHaveLostRowsOf(t *Table, req *wire.Result) bool {
+	if ap.history.unreadableIndex(t) < 0 {
 		return false
 	}
 	for run := range runstore.Each(req.Runs) {
@@ -263,7 +263,7 @@ func (c *Catalog) mayHaveLostRowsOf(t *Table, req *wire.Result) bool {
 					if f.MinKey > replayed.MaxKey || f.MaxKey < replayed.MinKey {
 						continue
 					}
-					lost := IsGivenUp(c.GivenUpFiles(), t.state.Path(f.Origin, f.Name))
+					lost := IsGivenUp(ap.history.GivenUpFiles(), t.state.Path(f.Origin, f.Name))
 					overlapsLost, isThere = overlapsLost || lost, isThere || !lost && t.differenceFrom(f, &replayed) == ""
 				}
 			}
@@ -283,28 +283,28 @@ func (t *Table) forgetCommits() {
 	}
 }
 
-func (c *Catalog) unreadableIndex(t *Table) int {
-	return slices.IndexFunc(c.GivenUpFiles().GetUnreadable(), func(u *wire.Unreadable) bool { return u.Table == uint64(t.state.TableID) })
+func (hist *shardHistory) unreadableIndex(t *Table) int {
+	return slices.IndexFunc(hist.GivenUpFiles().GetUnreadable(), func(u *wire.Unreadable) bool { return u.Table == uint64(t.state.TableID) })
 }
 
 // noteNoLongerListed follows the replacement or the removal of a live file, so that status need not wait for the next look at the store.
-func (c *Catalog) noteNoLongerListed(t *Table, path string) {
-	i := c.unreadableIndex(t)
-	if i < 0 || !IsGivenUp(c.GivenUpFiles(), path) {
+func (hist *shardHistory) noteNoLongerListed(t *Table, path string) {
+	i := hist.unreadableIndex(t)
+	if i < 0 || !IsGivenUp(hist.GivenUpFiles(), path) {
 		return
 	}
-	g := table.CloneMessage(c.GivenUpFiles())
+	g := table.CloneMessage(hist.GivenUpFiles())
 	if g.Unreadable[i].Files--; g.Unreadable[i].Files == 0 {
 		g.Unreadable = slices.Delete(g.Unreadable, i, i+1)
 	}
 	g.Revision++ // A look that began before this must not undo it.
-	givenUpFiles.set(c, g)
+	givenUpFiles.set(hist.parts, g)
 }
 
-func (c *Catalog) describeUnreadable(s *tampv1.ShardStatus) {
+func (rd *Reader) describeUnreadable(s *tampv1.ShardStatus) {
 	s.UnreadableTables = nil
-	for _, u := range c.GivenUpFiles().GetUnreadable() {
-		if t := c.peek(TableID(u.Table)); t != nil && !t.state.Dropped {
+	for _, u := range rd.history.GivenUpFiles().GetUnreadable() {
+		if t := rd.tables.peek(TableID(u.Table)); t != nil && !t.state.Dropped {
 			s.UnreadableTables = append(s.UnreadableTables, &tampv1.UnreadableTable{Name: t.state.Spec.GetName(), MissingFiles: u.Files})
 		}
 		if len(s.UnreadableTables) == namedUnreadable {

@@ -13,11 +13,11 @@ import (
 // history, and that backup is the only way to get the table back. So the backup never expires by itself.
 
 // tagsAtRecovery follows the start of a takeover's epoch. One that starts a chain, as a clone's does, takes it from nobody.
-func (c *Catalog) tagsAtRecovery() {
-	if c.Level() < wire.Level4 || c.chain.GetNamed() == 0 || UnregisteredTag(c.backups.Backups) == nil {
+func (ap *applier) tagsAtRecovery() {
+	if ap.Level() < wire.Level4 || ap.history.chain.GetNamed() == 0 || UnregisteredTag(ap.holds.backups.Backups) == nil {
 		return
 	}
-	for _, h := range c.backups.Change().Holds {
+	for _, h := range ap.holds.backups.Change().Holds {
 		h.Recovery = h.Recovery || h.Id == 0
 	}
 }
@@ -28,14 +28,14 @@ func IsOfRecovery(h *wire.BackupHold) bool {
 }
 
 // overdueRecoveryBackups counts those that would otherwise have expired.
-func (c *Catalog) overdueRecoveryBackups() (overdue uint32) {
+func (hs *holdSet) overdueRecoveryBackups() (overdue uint32) {
 	var newer uint32
-	for _, h := range slices.Backward(c.backups.GetHolds()) {
+	for _, h := range slices.Backward(hs.backups.GetHolds()) {
 		switch {
 		case h.State != wire.BackupState_BACKUP_STATE_COMPLETE:
 		case !h.Epoch:
 			newer++
-		case IsOfRecovery(h) && newer >= c.Settings().GetBackupsKept() && h.Uses.SizeVT() == 0:
+		case IsOfRecovery(h) && newer >= hs.Settings().GetBackupsKept() && h.Uses.SizeVT() == 0:
 			overdue++
 		}
 	}

@@ -23,7 +23,7 @@ const (
 )
 
 // refuseForGood returns the answer to a result that is invalid for such a reason.
-func (c *Catalog) refuseForGood(l *lease, req *wire.Result, answer *wire.Outcome) *wire.Outcome {
+func (ap *applier) refuseForGood(l *lease, req *wire.Result, answer *wire.Outcome) *wire.Outcome {
 	if earlier := l.checkRefused(req); earlier != nil {
 		if earlier.GetVerdict().GetKind() != answer.GetVerdict().GetKind() {
 			return earlier
@@ -31,11 +31,11 @@ func (c *Catalog) refuseForGood(l *lease, req *wire.Result, answer *wire.Outcome
 		return answer
 	}
 	if len(l.refused) >= maxRefusedResults {
-		c.abandon(l, nil)
+		ap.abandon(l, nil)
 		return verdictOutcome(tampv1.VerdictKind_VERDICT_KIND_LATE, 0,
 			fmt.Sprintf("the lease ended after %d invalid results, and this is another: %s", maxRefusedResults, answer.GetVerdict().GetReason()))
 	}
-	l = c.keepOpen(l)
+	l = ap.keepOpen(l)
 	identity := identityOf(req)
 	if answer.GetVerdict().GetKind() == tampv1.VerdictKind_VERDICT_KIND_CONFLICT {
 		identity += conflictOffset

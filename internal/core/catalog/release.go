@@ -28,9 +28,9 @@ type release struct {
 }
 
 // planRelease only reads. It fills the release as it goes, so a Try that is abandoned shows how far it got.
-func (c *Catalog) planRelease(t *Table, budget int, r *release) {
+func (hs *holdSet) planRelease(t *Table, budget int, r *release) {
 	*r = release{left: t.state.Kept.Lingering.Len(), cost: releaseFilesPerTable}
-	if b := c.backups; b.ReleaseFrom == uint64(t.state.TableID) && b.ReleaseLeft > 0 {
+	if b := hs.backups; b.ReleaseFrom == uint64(t.state.TableID) && b.ReleaseLeft > 0 {
 		r.left = min(r.left, b.ReleaseLeft-1)
 	}
 	if r.left > 0 {
@@ -44,7 +44,7 @@ func (c *Catalog) planRelease(t *Table, budget int, r *release) {
 		return
 	}
 	for k := range t.state.Kept.Recent.EachRuns {
-		if k.Last > c.backups.HighestEnded {
+		if k.Last > hs.backups.HighestEnded {
 			return
 		}
 		if r.recent, r.cost = r.recent+1, r.cost+int(k.Count()); r.cost >= budget {
@@ -53,14 +53,14 @@ func (c *Catalog) planRelease(t *Table, budget int, r *release) {
 	}
 }
 
-func (c *Catalog) needsOfRelease() {
-	if c.backups.ReleaseFrom == 0 {
+func (la *lookahead) needsOfRelease() {
+	if la.holds.backups.ReleaseFrom == 0 {
 		return
 	}
 	budget := releaseStepFiles
-	for t := range c.tablesOf(&c.keeping, TableID(c.backups.ReleaseFrom-1)) {
+	for t := range la.tablesOf(&la.tables.keeping, TableID(la.holds.backups.ReleaseFrom-1)) {
 		var r release
-		if !c.pager.Try(func() { c.planRelease(t, budget, &r) }) {
+		if !la.pager.Try(func() { la.holds.planRelease(t, budget, &r) }) {
 			// Reading twice as far each time takes few tries, however small the chunks are.
 			t.state.Kept.Lingering.Need(0, t.state.Kept.Lingering.Dropped()+2*r.lingering)
 			t.state.Kept.Recent.Need(0, t.state.Kept.Recent.Dropped()+2*r.recent)
@@ -72,15 +72,15 @@ func (c *Catalog) needsOfRelease() {
 }
 
 // releaseKept takes a step. It takes none in an entry that has moved the pass already, since the needs were those of another.
-func (c *Catalog) releaseKept() {
-	b, budget := c.backups.Backups, releaseStepFiles
-	if b.ReleaseFrom == 0 || c.backups.PassMovedIn == c.entries {
+func (ap *applier) releaseKept() {
+	b, budget := ap.holds.backups.Backups, releaseStepFiles
+	if b.ReleaseFrom == 0 || ap.holds.backups.PassMovedIn == ap.entries {
 		return
 	}
-	c.backups.PassMovedIn = c.entries
+	ap.holds.backups.PassMovedIn = ap.entries
 	for {
 		var next TableID
-		c.keeping.Ascend(TableID(b.ReleaseFrom), func(id TableID) bool {
+		ap.tables.keeping.Ascend(TableID(b.ReleaseFrom), func(id TableID) bool {
 			next = id
 			return false
 		})
@@ -88,12 +88,12 @@ func (c *Catalog) releaseKept() {
 			b.ReleaseFrom, b.ReleaseLeft = 0, 0
 			return
 		}
-		t, r := c.wakeBriefly(next), release{}
-		c.planRelease(t, budget, &r)
-		c.releaseFront(t, &t.state.Kept.Lingering, r.lingering)
-		c.releaseFront(t, &t.state.Kept.Recent, r.recent)
+		t, r := ap.tables.wakeBriefly(next), release{}
+		ap.holds.planRelease(t, budget, &r)
+		ap.releaseFront(t, &t.state.Kept.Lingering, r.lingering)
+		ap.releaseFront(t, &t.state.Kept.Recent, r.recent)
 		if r.cost < budget || t.state.Kept.Files == 0 {
-			c.followKeepers(t, true)
+			ap.followKeepers(t, true)
 		}
 		if budget -= r.cost; budget <= 0 {
 			b.ReleaseFrom, b.ReleaseLeft = uint64(next), r.left+1
@@ -104,29 +104,29 @@ func (c *Catalog) releaseKept() {
 }
 
 // releaseFront takes records off a queue. Those that a hold still names linger.
-func (c *Catalog) releaseFront(t *Table, q *table.KeptQueue, records uint64) {
-	c.takeKept(t, q, records, func(k table.KeptRuns) {
-		if k.NamedBy(c.backups.Holds) {
-			c.addKept(t, &t.state.Kept.Lingering, k)
+func (ap *applier) releaseFront(t *Table, q *table.KeptQueue, records uint64) {
+	ap.takeKept(t, q, records, func(k table.KeptRuns) {
+		if k.NamedBy(ap.holds.backups.Holds) {
+			ap.addKept(t, &t.state.Kept.Lingering, k)
 		} else {
 			by, packed := k.Parse()
-			c.discard(t, c.leavingRuns.read(packed, nil, nil), by)
+			ap.discard(t, ap.leavingRuns.read(packed, nil, nil), by)
 		}
 	})
 }
 
-func (c *Catalog) checkKept(t *Table) error {
+func (rd *Reader) checkKept(t *Table) error {
 	var files, bytes uint64
-	passed := c.backups.ReleaseFrom == 0 || TableID(c.backups.ReleaseFrom) > t.state.TableID
+	passed := rd.holds.backups.ReleaseFrom == 0 || TableID(rd.holds.backups.ReleaseFrom) > t.state.TableID
 	for k := range t.state.Kept.All {
-		if files, bytes = files+k.Count(), bytes+k.Bytes(); passed && !k.NamedBy(c.backups.Holds) {
+		if files, bytes = files+k.Count(), bytes+k.Bytes(); passed && !k.NamedBy(rd.holds.backups.Holds) {
 			return fmt.Errorf("it keeps files for backups %d to %d, which are gone", k.First, k.Last)
 		}
 	}
 	if files != t.state.Kept.Files || bytes != t.state.Kept.Bytes {
 		return fmt.Errorf("it keeps %d files of %d bytes for backups, but counts %d of %d", files, bytes, t.state.Kept.Files, t.state.Kept.Bytes)
 	}
-	if c.keeping.Contains(t.state.TableID) != (files > 0) {
+	if rd.tables.keeping.Contains(t.state.TableID) != (files > 0) {
 		return errors.New("the index of tables that keep files for backups is wrong about it")
 	}
 	return nil

@@ -14,9 +14,9 @@ func TestADeletionIsErasedOnlyOnceItsReleasedFilesAreGone(t *testing.T) {
 	applyLines(t, c.Catalog, `create_table {spec {name: "t" format: "f"}}`, `import {table: "t" id: 64 runs {window: 1 old(a)}}`)
 	c.act(t, "delete drop1 finish")
 	collect := func() {
-		table := c.Table("t")
-		c.touch(table)
-		table.state.Garbage.Collect(&wire.Collected{Through: table.state.Garbage.Last()}, func(r garbage.Record) { c.keepUnneeded(table, r) })
+		table := c.Reader().Table("t")
+		c.applier.touch(table)
+		table.state.Garbage.Collect(&wire.Collected{Through: table.state.Garbage.Last()}, func(r garbage.Record) { c.state.tables.keepUnneeded(table, r) })
 	}
 	collect()
 	applyLines(t, c.Catalog, `release_unneeded {id: 64 through: 1}`)

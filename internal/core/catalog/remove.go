@@ -13,37 +13,37 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-func (c *Catalog) setRetention(t *Table, r *tampv1.Retention) {
+func (ts *tableSet) setRetention(t *Table, r *tampv1.Retention) {
 	if r.GetSeconds() == 0 {
 		t.state.Retention = nil
-		c.retaining.Delete(t.state.TableID)
+		ts.retaining.Delete(t.state.TableID)
 	} else {
 		t.state.Retention = r
-		c.retaining.Insert(t.state.TableID)
+		ts.retaining.Insert(t.state.TableID)
 	}
 }
 
 // retain searches the table only if the cutoff has passed its lowest window, since a search visits every partition.
 // That search also finds the new lowest.
-func (c *Catalog) retain(t *Table, r *tampv1.Retention) {
-	c.touch(t)
+func (ap *applier) retain(t *Table, r *tampv1.Retention) {
+	ap.touch(t)
 	length := r.GetWindowSeconds()
 	if t.state.CachedSpec.WindowSeconds == 0 {
 		length = cmp.Or(length, t.state.UntiedWindowSeconds())
 	}
-	c.setRetention(t, r)
-	if t.state.UnretainedWindowSeconds = 0; t.state.Retention == nil && c.Level() >= wire.Level4 {
+	ap.tables.setRetention(t, r)
+	if t.state.UnretainedWindowSeconds = 0; t.state.Retention == nil && ap.Level() >= wire.Level4 {
 		t.state.UnretainedWindowSeconds = length
 	}
 	if t.state.Retention == nil || r.GetCutoff() == math.MinInt64 || (t.state.Cutoff() <= t.state.LowestWindow && !t.Tidying()) {
 		return
 	}
 	t.state.LowestWindow = math.MaxInt64
-	c.dropCells(t, &tampv1.Cells{MaxWindow: new(t.state.Cutoff() - 1)})
+	ap.dropCells(t, &tampv1.Cells{MaxWindow: new(t.state.Cutoff() - 1)})
 }
 
 // removeFile returns nil if the file is gone, and otherwise the answer.
-func (c *Catalog) removeFile(t *Table, req *tampv1.FileRemoval, inputs *wire.FoundInputs) *wire.Outcome {
+func (ap *applier) removeFile(t *Table, req *tampv1.FileRemoval, inputs *wire.FoundInputs) *wire.Outcome {
 	run := t.runToRemove(req, inputs)
 	if run.Record == "" && inputs.GetPosition() != 0 {
 		return wire.Throttle(1, "the run with %q has just changed", req.GetPath())
@@ -57,7 +57,7 @@ func (c *Catalog) removeFile(t *Table, req *tampv1.FileRemoval, inputs *wire.Fou
 	var hazards []string
 	if !req.GetForce() {
 		if inputs == nil {
-			inputs = t.state.SurveyRemoval(&run, &kept[i], c.Level() >= wire.Level4)
+			inputs = t.state.SurveyRemoval(&run, &kept[i], ap.Level() >= wire.Level4)
 		}
 		hazards = hazardsOfRemoving(inputs, table.HasVersionColumn(t.state.Spec))
 	}
@@ -68,22 +68,22 @@ func (c *Catalog) removeFile(t *Table, req *tampv1.FileRemoval, inputs *wire.Fou
 	if req.GetDryRun() {
 		return &wire.Outcome{Table: t.Info()}
 	}
-	c.cancelIn(t, func(s Span) bool { return s.Cell == run.Cell && s.Holds(run.Position) })
-	c.discard(t, c.leaving(string(runstore.AppendPartial(nil, run.Place, kept[i:i+1]))), Successor{})
-	c.raiseVersion(t)
+	ap.cancelIn(t, func(s Span) bool { return s.Cell == run.Cell && s.Holds(run.Position) })
+	ap.discard(t, ap.holds.leaving(string(runstore.AppendPartial(nil, run.Place, kept[i:i+1]))), Successor{})
+	ap.raiseVersion(t)
 	facts := run.Facts()
 	facts.Written = t.state.Version
 	rest := t.state.AppendLive(nil, run.Place, facts, slices.Delete(kept, i, i+1))
-	left := c.replaceRuns(t, run.Span(), rest)
-	if IsGivenUp(c.GivenUpFiles(), req.GetPath()) {
+	left := ap.replaceRuns(t, run.Span(), rest)
+	if IsGivenUp(ap.history.GivenUpFiles(), req.GetPath()) {
 		t.forgetCommits()
 	}
-	c.noteNoLongerListed(t, req.GetPath())
-	c.observer.Freed(t, run.Span(), left)
+	ap.history.noteNoLongerListed(t, req.GetPath())
+	ap.observer.Freed(t, run.Span(), left)
 	if len(left) > 0 {
-		c.noteWritten(t, run.Cell)
+		ap.noteWritten(t, run.Cell)
 	} else {
-		c.noteEmptied(t, run.Cell, t.state.Version, false)
+		ap.noteEmptied(t, run.Cell, t.state.Version, false)
 	}
 	return nil
 }
@@ -98,15 +98,15 @@ func adviceOnKept(t *Table, inputs *wire.FoundInputs) string {
 
 // noteWritten has a cell's newest run say that the cell changed in this version. An older run would not do:
 // it can be merged to nothing while newer ones stay, and the cell's "written" would fall back.
-func (c *Catalog) noteWritten(t *Table, cell Cell) {
+func (ap *applier) noteWritten(t *Table, cell Cell) {
 	run := t.state.RunList.Around(Place{Cell: cell, Position: math.MaxUint64}.Span(), 1, nil)[0]
 	facts := run.Facts()
 	if facts.Written == t.state.Version {
 		return
 	}
-	c.cancelIn(t, func(s Span) bool { return s.Cell == run.Cell && s.Holds(run.Position) })
+	ap.cancelIn(t, func(s Span) bool { return s.Cell == run.Cell && s.Holds(run.Position) })
 	facts.Written = t.state.Version
-	c.observer.Freed(t, run.Span(), c.replaceRuns(t, run.Span(), t.state.AppendLive(nil, run.Place, facts, run.AppendFiles(nil))))
+	ap.observer.Freed(t, run.Span(), ap.replaceRuns(t, run.Span(), t.state.AppendLive(nil, run.Place, facts, run.AppendFiles(nil))))
 }
 
 // runToRemove returns the zero Run if there is none. It searches only if the door has not.
@@ -161,9 +161,9 @@ func (t *Table) needsOfInputs() {
 
 // commitReplacement puts an ingest's run in the place of a quarantined run or file. It is judged as a merge of
 // those which drops nothing, so a writer can mend a table this way but not take rows from it.
-func (c *Catalog) commitReplacement(l *lease, req *wire.Result, from Origin) *wire.Outcome {
-	if c.isRebuild(req) {
-		return c.commitRebuild(l, req, from)
+func (ap *applier) commitReplacement(l *lease, req *wire.Result, from Origin) *wire.Outcome {
+	if ap.isRebuild(req) {
+		return ap.commitRebuild(l, req, from)
 	}
 	t, out := l.table, sumRuns(req.Runs)
 	if out.Runs != 1 || req.Producer != "" || req.Drops != (wire.Drops{}) {
@@ -171,34 +171,34 @@ func (c *Catalog) commitReplacement(l *lease, req *wire.Result, from Origin) *wi
 	}
 	i := slices.IndexFunc(t.jobList, func(j *Job) bool { return j.Trouble.GetQuarantined() && j.positionOf(req.Rare.GetReplaces()) != 0 })
 	if i < 0 && req.Rare.GetRebuild() != tampv1.Rebuild_REBUILD_UNSPECIFIED {
-		return c.refuseForGood(l, req, invalid(`a file can be rebuilt only once the upgrade is finished: see "tamp upgrade status"`))
+		return ap.refuseForGood(l, req, invalid(`a file can be rebuilt only once the upgrade is finished: see "tamp upgrade status"`))
 	}
 	if i < 0 {
-		return c.refuseForGood(l, req, invalid("%q is in no quarantined run of this table", req.Rare.GetReplaces()))
+		return ap.refuseForGood(l, req, invalid("%q is in no quarantined run of this table", req.Rare.GetReplaces()))
 	}
 	j := t.jobList[i]
-	in := c.leaving(j.inputs)
+	in := ap.holds.leaving(j.inputs)
 	// Where one file of a run is quarantined, the whole run may be given too.
 	whole := t.state.RunList.Around(j.spans[0], 0, nil)[0]
 	replacesWhole := j.merge != nil && out.Rows != in.Rows && out.Rows == whole.Facts().Rows
 	if replacesWhole {
-		in = c.leaving(whole.Record)
+		in = ap.holds.leaving(whole.Record)
 	}
 	if fault := checkConservation(j, &in.contents, &out, wire.Drops{}); fault != nil {
-		return c.refuseForGood(l, req, fault)
+		return ap.refuseForGood(l, req, fault)
 	}
 	if fault := l.checkRefused(req); fault != nil {
 		return fault
 	}
 	if reason := t.state.NoWrites(); reason != "" {
-		return c.endLate(l, reason)
+		return ap.endLate(l, reason)
 	}
-	c.closeAttempt(j)
+	ap.closeAttempt(j)
 	if replacesWhole {
 		j.setInputs(whole.Record)
 	}
-	files := c.newFiles(new(runstore.First(req.Runs)), runstore.Maker{Origin: from}, runstore.FlagIf(in.tombstones == runstore.NoTombstones, runstore.Purged))
+	files := ap.newFiles(new(runstore.First(req.Runs)), runstore.Maker{Origin: from}, runstore.FlagIf(in.tombstones == runstore.NoTombstones, runstore.Purged))
 	markHidingDeleted(j.inputs, files, false)
-	c.replaceInputs(j, in, files, from, runstore.Making{})
+	ap.replaceInputs(j, in, files, from, runstore.Making{})
 	return nil
 }

@@ -26,7 +26,7 @@ func (c *backedUp) fill(runs, perCell int) {
 }
 
 func dropOf(c *backedUp, cells *tampv1.Cells) *wire.Command {
-	return &wire.Command{Op: &wire.Command_AlterTable{AlterTable: &tampv1.AlterTableRequest{Table: "t", Id: rules.MaxShards, Revision: c.Table("t").state.Revision, Drop: cells}}}
+	return &wire.Command{Op: &wire.Command_AlterTable{AlterTable: &tampv1.AlterTableRequest{Table: "t", Id: rules.MaxShards, Revision: c.Reader().Table("t").state.Revision, Drop: cells}}}
 }
 
 func TestADropOfManyStepsLeavesTheOtherWindows(t *testing.T) {
@@ -35,11 +35,11 @@ func TestADropOfManyStepsLeavesTheOtherWindows(t *testing.T) {
 		c.fill(6000, perCell)
 		c.do(c.backUp()...)
 		c.fill(6000, perCell)
-		before := c.Follow(c.Table("t"), table.Cursor{})
+		before := c.Reader().Follow(c.Reader().Table("t"), table.Cursor{})
 		last := int64(6000/perCell - 2)
 		c.do(dropOf(c, &tampv1.Cells{MinWindow: new(int64(1)), MaxWindow: &last}))
 		c.finishTidying()
-		if err := c.Check(); err != nil {
+		if err := c.Reader().Check(); err != nil {
 			t.Fatal(err)
 		}
 		var want, got []Place
@@ -48,11 +48,11 @@ func TestADropOfManyStepsLeavesTheOtherWindows(t *testing.T) {
 				want = append(want, run.Place)
 			}
 		}
-		for run := range c.Table("t").Runs {
+		for run := range c.Reader().Table("t").Runs {
 			got = append(got, run.Place)
 		}
-		if gone := 12000 - int64(len(want)); !slices.Equal(got, want) || c.gauges.kept != gone/2 || c.gauges.garbage != gone/2 {
-			t.Fatalf("%d a cell: %d runs are left, want %d; %+v", perCell, len(got), len(want), c.gauges)
+		if gone := 12000 - int64(len(want)); !slices.Equal(got, want) || c.state.gauges.kept != gone/2 || c.state.gauges.garbage != gone/2 {
+			t.Fatalf("%d a cell: %d runs are left, want %d; %+v", perCell, len(got), len(want), c.state.gauges)
 		}
 	}
 }

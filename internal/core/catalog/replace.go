@@ -29,7 +29,7 @@ func conflict(format string, args ...any) *wire.Outcome {
 
 // judgeReplacement returns nil if the cells are as they were read and the packed runs may take their place, and
 // otherwise the answer.
-func (c *Catalog) judgeReplacement(t *Table, r *tampv1.Replacement, runs string) *wire.Outcome {
+func (ap *applier) judgeReplacement(t *Table, r *tampv1.Replacement, runs string) *wire.Outcome {
 	if TableID(r.GetTableId()) != t.state.TableID || r.GetIncarnation() != t.state.Incarnation {
 		return conflict("the cells were read from another table, or before a restore or an override: read them again")
 	}
@@ -44,7 +44,7 @@ func (c *Catalog) judgeReplacement(t *Table, r *tampv1.Replacement, runs string)
 		return answer
 	}
 	scan := t.scanCells(r.GetCells(), maxReplacedRuns, maxReplacementSeeks)
-	c.hiddenWork += scan.work()
+	ap.hiddenWork += scan.work()
 	if !scan.whole {
 		return invalid("the cells to replace have over %d runs, or lie among over %d partitions: replace fewer at a time", maxReplacedRuns, rules.MaxReplacedCells)
 	}
@@ -70,7 +70,7 @@ func (c *Catalog) judgeReplacement(t *Table, r *tampv1.Replacement, runs string)
 	if unsure {
 		return conflict("so many cells have been emptied since the read, or it is so old, that a write to these cannot be ruled out: read them again")
 	}
-	if c.Level() < wire.Level5 {
+	if ap.Level() < wire.Level5 {
 		return nil
 	}
 	if err := t.state.CheckRangeStart(r.GetCells()); err != nil {
@@ -181,14 +181,14 @@ func (t *Table) scanCells(cells *tampv1.Cells, maxRuns, maxSeeks int) (s cellSca
 }
 
 // dropReplaced precedes the adding of a result's runs.
-func (c *Catalog) dropReplaced(t *Table, req *wire.Result, from Origin) {
+func (ap *applier) dropReplaced(t *Table, req *wire.Result, from Origin) {
 	if len(req.Rare.GetReplace().GetRead()) == 0 {
 		return
 	}
-	c.refilled = map[Cell]bool{}
+	ap.refilled = map[Cell]bool{}
 	for run := range runstore.Each(req.Runs) {
-		c.refilled[run.Cell] = true
+		ap.refilled[run.Cell] = true
 	}
-	c.dropMarked(t, runstore.Mark{Cells: req.Rare.GetReplace().GetCells(), Successor: runstore.SuccessorIn(req.Runs, from)})
-	c.refilled = nil
+	ap.dropMarked(t, runstore.Mark{Cells: req.Rare.GetReplace().GetCells(), Successor: runstore.SuccessorIn(req.Runs, from)})
+	ap.refilled = nil
 }

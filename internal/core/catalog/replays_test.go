@@ -53,7 +53,7 @@ func TestAReplayOfAChecksumOfLevel3IsADuplicateOnlyInParquet(t *testing.T) {
 		before.wantVerdict(t, "a commit", hashed(before.step(1, "a", withChecksums(7)), 1), committedKind)
 		var replay wire.Result
 		replay.Unpack(rules.ResultOf(hashed(after.step(1, "a", withChecksums(7)), 2)))
-		if _, alike := before.Table("t").state.FindProducer("p").Compare(wire.Stride{To: 1}, after.summaryOf(after.Table("t"), &replay)); alike != want {
+		if _, alike := before.Reader().Table("t").state.FindProducer("p").Compare(wire.Stride{To: 1}, after.applier.summaryOf(after.Reader().Table("t"), &replay)); alike != want {
 			t.Errorf("in %s, alike is %v", format, alike)
 		}
 	}
@@ -75,7 +75,7 @@ func TestAReplayThatLacksADroppedColumnTakesThePlaceOfItsLostOriginal(t *testing
 	spec := &tampv1.TableSpec{Name: "t", Format: table.ParquetFormat, MergeRule: tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, Schema: `{"evolved":true,"dropped":["v"]}`}
 	c.do(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: spec}}})
 	paths := func() (all []string) {
-		for path := range c.Table("t").Image().LiveSizes {
+		for path := range c.Reader().Table("t").Image().LiveSizes {
 			all = append(all, path)
 		}
 		return all
@@ -85,9 +85,9 @@ func TestAReplayThatLacksADroppedColumnTakesThePlaceOfItsLostOriginal(t *testing
 		c.wantVerdict(t, "an original", c.step(1+sequence, "a", withDigests(1+sequence)), committedKind)
 	}
 	before := paths()
-	givenUpFiles.set(c.Catalog, &wire.GivenUpFiles{
+	givenUpFiles.set(c.state.parts, &wire.GivenUpFiles{
 		Hashes:     slices.Sorted(slices.Values([]uint64{HashOfGivenUp(before[0]), HashOfGivenUp(before[1])})),
-		Unreadable: []*wire.Unreadable{{Table: uint64(c.Table("t").ID()), Files: 2}},
+		Unreadable: []*wire.Unreadable{{Table: uint64(c.Reader().Table("t").ID()), Files: 2}},
 	})
 	c.wantVerdict(t, "a replay of the one that is there", c.step(3, "a", withDigests(9)), usedKind)
 	c.wantVerdict(t, "a replay into another cell", c.step(2, "b", withDigests(9)), invalidKind)
@@ -102,8 +102,8 @@ func TestAReplayWithNoDigestTakesThePlaceOfItsLostOriginalOnlyInParquet(t *testi
 	for format, want := range map[string]tampv1.VerdictKind{table.ParquetFormat: committedKind, "f": usedKind} {
 		c := withFormat(t, wire.Level5, format)
 		c.wantVerdict(t, "the original", c.step(1, "a", withChecksums(7)), committedKind)
-		for path := range c.Table("t").Image().LiveSizes {
-			givenUpFiles.set(c.Catalog, &wire.GivenUpFiles{Hashes: []uint64{HashOfGivenUp(path)}, Unreadable: []*wire.Unreadable{{Table: uint64(c.Table("t").ID()), Files: 1}}})
+		for path := range c.Reader().Table("t").Image().LiveSizes {
+			givenUpFiles.set(c.state.parts, &wire.GivenUpFiles{Hashes: []uint64{HashOfGivenUp(path)}, Unreadable: []*wire.Unreadable{{Table: uint64(c.Reader().Table("t").ID()), Files: 1}}})
 		}
 		c.wantVerdict(t, "other bytes", c.step(1, "a", withChecksums(8)), usedKind)
 		c.wantVerdict(t, "its replay", c.step(1, "a", withChecksums(7)), want)
@@ -136,9 +136,9 @@ func TestASalvageKnowsAReplayByItsHash(t *testing.T) {
 		loser.wantVerdict(t, "the original", hashed(loser.step(1, "a", withChecksums(7)), 1), committedKind)
 		head.do(head.coldStart(2))
 		head.wantVerdict(t, "the other", hashed(head.step(1, "a", withChecksums(7)), hash), committedKind)
-		head.inheritLost(loser.Catalog)
-		list := salvage.get(head.Catalog).Lists[0]
-		if replayed, obstacle := head.judgeLost(head.prospectOf(list, &wire.SalvageStep{}), list.Ingests[0]); replayed != want {
+		head.applier.inheritLost(loser.Catalog)
+		list := salvage.get(head.state.parts).Lists[0]
+		if replayed, obstacle := head.applier.judgeLost(head.applier.prospectOf(list, &wire.SalvageStep{}), list.Ingests[0]); replayed != want {
 			t.Errorf("with the hash %d, replayed is %v: %s", hash, replayed, obstacle)
 		}
 	}

@@ -28,26 +28,26 @@ var reprieves = registerRecord[wire.Reprieves]("reprieves", nil)
 
 func init() {
 	register[*wire.Command_Reprieve]((*wire.Command).GetReprieve, command[*wire.Reprieve]{
-		check: unchecked[*wire.Reprieve], tableID: (*wire.Reprieve).GetTable, gate: (*Catalog).RefuseRead, apply: (*Catalog).reprieve,
+		check: unchecked[*wire.Reprieve], tableID: (*wire.Reprieve).GetTable, gate: (*shardState).RefuseRead, apply: (*applier).reprieve,
 	})
 }
 
-func (c *Catalog) reprieve(req *wire.Reprieve) *wire.Outcome {
-	if c.table(TableID(req.GetTable())) == nil {
+func (ap *applier) reprieve(req *wire.Reprieve) *wire.Outcome {
+	if ap.tables.table(TableID(req.GetTable())) == nil {
 		return &wire.Outcome{} // It has nothing left to keep.
 	}
 	// One that has ended goes, and so does one that the new one includes.
-	list := slices.DeleteFunc(slices.Clone(reprieves.get(c).GetList()), func(r *wire.Reprieve) bool {
-		t := c.table(TableID(r.Table))
-		return t == nil || !c.inForce(t, r) || r.Table == req.GetTable() && r.From >= req.GetFrom()
+	list := slices.DeleteFunc(slices.Clone(reprieves.get(ap.parts).GetList()), func(r *wire.Reprieve) bool {
+		t := ap.tables.table(TableID(r.Table))
+		return t == nil || !ap.holds.inForce(t, r) || r.Table == req.GetTable() && r.From >= req.GetFrom()
 	})
 	if len(list) >= maxReprieves {
 		return wire.Throttle(rules.MaxWaitMs, "%d past states have been listed within the delete delay, which is a shard's limit", maxReprieves)
 	}
 	i, _ := findReprieves(list, TableID(req.GetTable())+1)
-	added := &wire.Reprieve{Table: req.GetTable(), From: req.GetFrom(), TimeMs: c.timeMs, Stamp: c.lastCounter}
-	reprieves.set(c, &wire.Reprieves{List: slices.Insert(list, i, added)})
-	c.lastRemovalMs = c.timeMs // Shard time must go on until it ends.
+	added := &wire.Reprieve{Table: req.GetTable(), From: req.GetFrom(), TimeMs: ap.timeMs, Stamp: ap.lastCounter}
+	reprieves.set(ap.parts, &wire.Reprieves{List: slices.Insert(list, i, added)})
+	ap.lastRemovalMs = ap.timeMs // Shard time must go on until it ends.
 	return &wire.Outcome{}
 }
 
@@ -55,16 +55,16 @@ func findReprieves(list []*wire.Reprieve, table TableID) (int, bool) {
 	return slices.BinarySearchFunc(list, table, func(r *wire.Reprieve, table TableID) int { return cmp.Compare(TableID(r.Table), table) })
 }
 
-func (c *Catalog) inForce(t *Table, r *wire.Reprieve) bool {
+func (hs *holdSet) inForce(t *Table, r *wire.Reprieve) bool {
 	pin, pinned := t.pins.Min()
-	return r.TimeMs > c.dueBeforeMs() || pinned && pin <= r.Stamp
+	return r.TimeMs > hs.dueBeforeMs() || pinned && pin <= r.Stamp
 }
 
 // oldestReprieve returns the lowest token from which a table's garbage is reprieved, or math.MaxUint64.
-func (c *Catalog) oldestReprieve(t *Table) uint64 {
-	list := reprieves.get(c).GetList()
+func (hs *holdSet) oldestReprieve(t *Table) uint64 {
+	list := reprieves.get(hs.parts).GetList()
 	for i, _ := findReprieves(list, t.state.TableID); i < len(list) && TableID(list[i].Table) == t.state.TableID; i++ {
-		if c.inForce(t, list[i]) {
+		if hs.inForce(t, list[i]) {
 			return list[i].From
 		}
 	}
@@ -72,12 +72,12 @@ func (c *Catalog) oldestReprieve(t *Table) uint64 {
 }
 
 // pinByID pins a table that may have been dropped, for a listing of its past.
-func (c *Catalog) pinByID(owner uint64, name string, id TableID) *wire.Outcome {
-	t := c.table(id)
+func (ap *applier) pinByID(owner uint64, name string, id TableID) *wire.Outcome {
+	t := ap.tables.table(id)
 	if t == nil || t.state.Spec.GetName() != name || t.state.ForgetMs != 0 {
 		return noTable(name)
 	}
-	return c.openLease(&lease{kind: wire.LeaseKind_LEASE_KIND_PIN, table: t, owner: owner})
+	return ap.openLease(&lease{kind: wire.LeaseKind_LEASE_KIND_PIN, table: t, owner: owner})
 }
 
 // CondemnedOf returns a live file of a table's past that its present has given up, or "". The present is nil if the table is forgotten.

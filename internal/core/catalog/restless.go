@@ -30,10 +30,10 @@ func (t *Table) Restless() bool {
 }
 
 // RestlessAfter yields the tables with higher ids that are Restless, by rising id. They are only for reading, at once.
-func (c *Catalog) RestlessAfter(id TableID) func(yield func(*Table) bool) {
+func (rd *Reader) RestlessAfter(id TableID) func(yield func(*Table) bool) {
 	return func(yield func(*Table) bool) {
-		for id := range idsAfter(id, &c.tablesInOrder, &c.shelves, func(s *shelf) shelfSet { return s.restless }) {
-			if t := c.peek(id); t.Restless() && !yield(t) {
+		for id := range idsAfter(id, &rd.tables.awakeInOrder, &rd.tables.shelves, func(s *shelf) shelfSet { return s.restless }) {
+			if t := rd.tables.peek(id); t.Restless() && !yield(t) {
 				return
 			}
 		}
@@ -41,9 +41,9 @@ func (c *Catalog) RestlessAfter(id TableID) func(yield func(*Table) bool) {
 }
 
 // Awake returns the table itself, given one that was only for reading. The next sweep may put it to sleep again.
-func (c *Catalog) Awake(t *Table) *Table {
+func (rd *Reader) Awake(t *Table) *Table {
 	if t.asleep {
-		c.wake(t)
+		rd.tables.wake(t)
 	}
 	return t
 }

@@ -29,12 +29,12 @@ func TestADelayedAlterCannotUndoALaterOne(t *testing.T) {
 		t.Errorf("a delayed retry of a change that was made got %v", delayed)
 	}
 	for range 8 {
-		pauseDeleting(c.Table("t").Info(), true)
+		pauseDeleting(c.Reader().Table("t").Info(), true)
 	}
 	if delayed := pauseDeleting(created, false); delayed.GetRefusal().GetCode() != tampv1.RefusalCode_REFUSAL_CODE_CONFLICT {
 		t.Errorf("a retry that is too old to recognize got %v", delayed)
 	}
-	if !c.Table("t").Info().GetDeletingPaused() {
+	if !c.Reader().Table("t").Info().GetDeletingPaused() {
 		t.Error("a delayed retry resumed deleting")
 	}
 }
@@ -53,7 +53,7 @@ func TestOfTwoWritersThatChangeFormatOptionsOnlyTheFirstSucceeds(t *testing.T) {
 			Table: "t", Id: seen.GetId(), Revision: seen.GetRevision(), FormatOptions: step.options,
 		}}})
 		conflict := outcome.GetRefusal().GetCode() == tampv1.RefusalCode_REFUSAL_CODE_CONFLICT
-		if got := c.Table("t").Spec().GetFormatOptions(); conflict != step.conflict || got != "first" {
+		if got := c.Reader().Table("t").Spec().GetFormatOptions(); conflict != step.conflict || got != "first" {
 			t.Errorf("asking for %q got %v, and left %q", step.options, outcome, got)
 		}
 	}

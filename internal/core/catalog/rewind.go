@@ -27,34 +27,34 @@ import (
 
 // Rewind sets the tables to those of an earlier state of the same shard. It fails if one of their files is condemned.
 // Call LeaveOutHandedOver on the past first. Neither catalog may be a replica's, and afterwards this one is fit only to be frozen, and the other for nothing.
-func (c *Catalog) Rewind(past *Catalog) error {
-	c.entries++
-	past.finishDrops()
-	for old := range past.TablesAfter(0) {
-		if err := c.checkRevival(past, old); err != nil {
+func (off *Offline) Rewind(past *Catalog) error {
+	off.entries++
+	past.offline.finishDrops()
+	for old := range past.state.tables.TablesAfter(0) {
+		if err := off.checkRevival(past, old); err != nil {
 			return err
 		}
 	}
-	for t := range c.TablesAfter(0) {
-		if old := past.imageOf(t.state.TableID); old != nil && !old.Dropped() {
-			c.dropCells(c.table(t.state.TableID), &tampv1.Cells{})
+	for t := range off.tables.TablesAfter(0) {
+		if old := past.reader.imageOf(t.state.TableID); old != nil && !old.Dropped() {
+			off.applier.dropCells(off.tables.table(t.state.TableID), &tampv1.Cells{})
 		} else if !t.state.Exported {
-			c.table(t.state.TableID).state.DeletingPaused = false
-			c.dropTable(&tampv1.DropTableRequest{Table: t.state.Spec.GetName(), Id: uint64(t.state.TableID)})
+			off.tables.table(t.state.TableID).state.DeletingPaused = false
+			off.applier.dropTable(&tampv1.DropTableRequest{Table: t.state.Spec.GetName(), Id: uint64(t.state.TableID)})
 		}
-		c.ShedAtOnce(loadingBytes)
+		off.storage.ShedAtOnce(loadingBytes)
 	}
-	c.finishDrops()
-	forgotten, borrowed := c.rewindImports(past)
-	for old := range past.TablesAfter(0) {
+	off.finishDrops()
+	forgotten, borrowed := off.rewindImports(past)
+	for old := range past.state.tables.TablesAfter(0) {
 		if !old.state.Dropped {
-			c.revive(old, forgotten[old.state.TableID])
-			c.ShedAtOnce(loadingBytes)
+			off.revive(old, forgotten[old.state.TableID])
+			off.storage.ShedAtOnce(loadingBytes)
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(borrowed)) {
-		if t := c.table(id); t != nil && !t.state.Dropped {
-			c.touch(t)
+		if t := off.tables.table(id); t != nil && !t.state.Dropped {
+			off.applier.touch(t)
 			t.state.Borrowed = true
 		}
 	}
@@ -63,43 +63,43 @@ func (c *Catalog) Rewind(past *Catalog) error {
 
 // LeaveOutHandedOver is for the past state of a rewind. It drops the tables that the present state has exported and then dropped,
 // and returns their names. Their importer may delete their files at any time, so they could not be read for long.
-func (c *Catalog) LeaveOutHandedOver(present *Catalog) (names []string) {
-	c.entries++
-	for t := range present.TablesAfter(0) {
+func (off *Offline) LeaveOutHandedOver(present *Catalog) (names []string) {
+	off.entries++
+	for t := range present.state.tables.TablesAfter(0) {
 		if !t.DroppedAfterExport() {
 			continue
 		}
-		if old := c.table(t.state.TableID); old != nil && !old.state.Dropped {
+		if old := off.tables.table(t.state.TableID); old != nil && !old.state.Dropped {
 			names = append(names, old.state.Spec.GetName())
-			c.touch(old)
+			off.applier.touch(old)
 			old.state.DeletingPaused = false
-			c.dropTable(&tampv1.DropTableRequest{Table: old.state.Spec.GetName(), Id: uint64(old.state.TableID)})
-			c.ShedAtOnce(loadingBytes)
+			off.applier.dropTable(&tampv1.DropTableRequest{Table: old.state.Spec.GetName(), Id: uint64(old.state.TableID)})
+			off.storage.ShedAtOnce(loadingBytes)
 		}
 	}
 	return names
 }
 
-func (c *Catalog) finishDrops() {
-	for c.Tidying() {
-		c.tidyBudget = math.MaxInt
-		id, _ := c.tidying.Min()
-		c.tidy(uint64(id))
-		c.ShedAtOnce(loadingBytes)
+func (off *Offline) finishDrops() {
+	for off.tables.Tidying() {
+		off.tables.tidyBudget = math.MaxInt
+		id, _ := off.tables.tidying.Min()
+		off.applier.tidy(uint64(id))
+		off.storage.ShedAtOnce(loadingBytes)
 	}
 }
 
-func (c *Catalog) checkRevival(past *Catalog, old *Table) error {
+func (off *Offline) checkRevival(past *Catalog, old *Table) error {
 	if old.state.Dropped {
 		return nil
 	}
 	name := old.state.Spec.GetName()
-	if namesake := c.Table(name); namesake != nil && namesake.state.TableID != old.state.TableID && namesake.state.Exported {
+	if namesake := off.tables.Table(name); namesake != nil && namesake.state.TableID != old.state.TableID && namesake.state.Exported {
 		return fmt.Errorf(`table %q was since dropped, made again and exported, so it cannot give up its name: restore the latest state, and use "tamp table restore --as"`, name)
 	}
-	for path := range condemnedOf(old.Image(), c.imageOf(old.state.TableID)) {
+	for path := range condemnedOf(old.Image(), off.reader.imageOf(old.state.TableID)) {
 		// An import that was undone or forgotten has had no object deleted.
-		if !past.hasImported(old.state.TableID, path) || c.hasImported(old.state.TableID, path) {
+		if !past.state.tables.hasImported(old.state.TableID, path) || off.tables.hasImported(old.state.TableID, path) {
 			return fmt.Errorf("table %q had the file %s, which may have been deleted since: choose a later time, or a backup", name, path)
 		}
 	}
@@ -107,45 +107,45 @@ func (c *Catalog) checkRevival(past *Catalog, old *Table) error {
 }
 
 // revive gives an empty table its past.
-func (c *Catalog) revive(old *Table, forgotImports bool) {
-	t := c.table(old.state.TableID)
+func (off *Offline) revive(old *Table, forgotImports bool) {
+	t := off.tables.table(old.state.TableID)
 	if t == nil {
 		// The table was dropped, and the catalog has since forgotten it. The backup that this recovery is making is of the state before
 		// the rewind, and is worked out by undoing later changes. So note the table as dropped, or that backup would have it too.
-		undoing.of(c).noteTable(&Table{state: table.State{Folder: old.state.Folder, Spec: old.state.Spec, Dropped: true, ProducerMap: table.NewProducers()}})
-		t = c.addTable(old.state.TableID, old.state.Spec)
+		undoing.of(off.parts).noteTable(&Table{state: table.State{Folder: old.state.Folder, Spec: old.state.Spec, Dropped: true, ProducerMap: table.NewProducers()}})
+		t = off.applier.addTable(old.state.TableID, old.state.Spec)
 	}
-	c.touch(t)
+	off.applier.touch(t)
 	live := &fileset.Set{}
 	for run := range old.Runs {
-		undoing.of(c).noteRun(t, run.Place, "")
+		undoing.of(off.parts).noteRun(t, run.Place, "")
 		for f := range run.EachFile() {
 			live.Add(t.state.Path(f.Origin, f.Name), 0)
 		}
 	}
 	successors := changedSuccessors(old, t)
-	c.takeOutOfLeft(t, live, successors)
+	off.takeOutOfLeft(t, live, successors)
 
 	now := t.state
 	t.state = old.state
 	t.state.Garbage, t.state.Condemned, t.state.UnneededLog, t.state.ImportedRuns = now.Garbage, now.Condemned, now.UnneededLog, max(now.ImportedRuns, old.state.ImportedRuns)
-	t.state.Kept, t.state.Builds, t.state.LastPosition = now.Kept, c.builds.names, max(now.LastPosition, old.state.LastPosition)
+	t.state.Kept, t.state.Builds, t.state.LastPosition = now.Kept, off.builds.names, max(now.LastPosition, old.state.LastPosition)
 	if forgotImports && old.state.LastPosition == Position(old.state.ImportedRuns) {
 		t.state.ImportedRuns = uint64(t.state.LastPosition) // The writes that followed are gone too, so they may be repeated.
 	}
-	t.state.RunList = runstore.NewList(c.pager)
+	t.state.RunList = runstore.NewList(off.pager)
 	old.Image().RunList().FullPages(nil, func(page []byte) bool {
-		c.loadPage(t, string(page))
+		off.loader.loadPage(t, string(page))
 		return true
 	})
 	t.state.DeletingPaused, t.state.Exported, t.state.Borrowed = now.DeletingPaused, now.Exported, now.Borrowed || old.state.Borrowed
 	t.state.WasHandedOver = now.WasHandedOver || old.state.WasHandedOver
 	// Readers may have cached something by either.
 	t.state.Version, t.state.Revision = max(now.Version, old.state.Version)+1, max(now.Revision, old.state.Revision)+1
-	c.notePacks(t, now.PacksThrough())
-	c.reviveKeepers(t, now.Deletions.GetEnded(), len(successors) > 0)
-	c.noteRevived(t, now.Dropped)
-	c.noteAbandoned(t, &now)
+	off.applier.notePacks(t, now.PacksThrough())
+	off.reviveKeepers(t, now.Deletions.GetEnded(), len(successors) > 0)
+	off.tables.noteRevived(t, now.Dropped)
+	off.noteAbandoned(t, &now)
 }
 
 // changedSuccessors returns, by path, the packed successors that files had in the past, where the present has others.
@@ -166,16 +166,16 @@ func changedSuccessors(past, present *Table) map[string]string {
 }
 
 // takeOutOfLeft takes files out of every record of those that have left a table, and gives others new successors.
-func (c *Catalog) takeOutOfLeft(t *Table, files *fileset.Set, successors map[string]string) {
-	c.unkeep(t, &t.state.Kept.Lingering, files, successors)
-	c.unkeep(t, &t.state.Kept.Recent, files, successors)
-	c.takeOutOfGarbage(t, files, successors)
+func (off *Offline) takeOutOfLeft(t *Table, files *fileset.Set, successors map[string]string) {
+	off.unkeep(t, &t.state.Kept.Lingering, files, successors)
+	off.unkeep(t, &t.state.Kept.Recent, files, successors)
+	off.takeOutOfGarbage(t, files, successors)
 }
 
 // unkeep takes files out of a table's records of what backups name, and gives others new successors.
-func (c *Catalog) unkeep(t *Table, q *table.KeptQueue, files *fileset.Set, successors map[string]string) {
+func (off *Offline) unkeep(t *Table, q *table.KeptQueue, files *fileset.Set, successors map[string]string) {
 	for left := q.Len(); left > 0; left -= min(left, recordsPerRelief) {
-		c.takeKept(t, q, min(left, recordsPerRelief), func(k table.KeptRuns) {
+		off.applier.takeKept(t, q, min(left, recordsPerRelief), func(k table.KeptRuns) {
 			by, packed := k.Parse()
 			own, runsBy := string(runstore.AppendSuccessor(nil, by)), map[string][]byte{}
 			for run := range runstore.Each(packed) {
@@ -188,10 +188,10 @@ func (c *Catalog) unkeep(t *Table, q *table.KeptQueue, files *fileset.Set, succe
 				}
 			}
 			for _, by := range slices.Sorted(maps.Keys(runsBy)) {
-				c.addKept(t, q, table.KeptRuns{First: k.First, Last: k.Last, Record: by + string(runsBy[by])})
+				off.applier.addKept(t, q, table.KeptRuns{First: k.First, Last: k.Last, Record: by + string(runsBy[by])})
 			}
 		})
-		c.relieve(t)
+		off.loader.relieve(t)
 	}
 }
 
@@ -209,7 +209,7 @@ func (g fileGroup) with(from Origin, name string, bytes uint64) fileGroup {
 
 // takeOutOfGarbage keeps every record, so that their numbers stay. Files with new successors move to new records,
 // where those that were condemned stay so: a delete may be on its way.
-func (c *Catalog) takeOutOfGarbage(t *Table, files *fileset.Set, successors map[string]string) {
+func (off *Offline) takeOutOfGarbage(t *Table, files *fileset.Set, successors map[string]string) {
 	strip := func(packed string, moved movedFiles) ([]byte, fileGroup) {
 		record := garbage.Parse(packed)
 		bytesEach := record.Bytes / max(record.CountFiles(), 1) // Their own sizes are not kept.
@@ -228,43 +228,43 @@ func (c *Catalog) takeOutOfGarbage(t *Table, files *fileset.Set, successors map[
 		return append(garbage.AppendHead(nil, record), left.names...), left
 	}
 	condemned, others := movedFiles{}, movedFiles{}
-	c.rewriteLog(t, &t.state.Garbage, func(number uint64, packed string) ([]byte, fileGroup) {
+	off.rewriteLog(t, &t.state.Garbage, func(number uint64, packed string) ([]byte, fileGroup) {
 		if t.state.IsCondemned(number) {
 			return strip(packed, condemned)
 		}
 		return strip(packed, others)
 	})
 	if t.state.UnneededLog.Totals().Files > 0 {
-		c.rewriteLog(t, &t.state.UnneededLog, func(_ uint64, packed string) ([]byte, fileGroup) { return strip(packed, condemned) })
+		off.rewriteLog(t, &t.state.UnneededLog, func(_ uint64, packed string) ([]byte, fileGroup) { return strip(packed, condemned) })
 	}
 	before := t.state.Garbage.Last()
-	c.addMoved(t, condemned)
+	off.addMoved(t, condemned)
 	t.state.CondemnAhead(before)
-	c.addMoved(t, others)
+	off.addMoved(t, others)
 }
 
 // rewriteLog replaces each record of one of a table's logs, held or not.
-func (c *Catalog) rewriteLog(t *Table, log *garbage.Log, rewrite func(number uint64, packed string) ([]byte, fileGroup)) {
+func (off *Offline) rewriteLog(t *Table, log *garbage.Log, rewrite func(number uint64, packed string) ([]byte, fileGroup)) {
 	var held []*wire.HeldGarbage
 	for _, h := range log.SavedHeld() {
 		record, _ := rewrite(h.GetNumber(), string(h.GetRecord()))
 		held = append(held, &wire.HeldGarbage{Number: h.GetNumber(), Record: record, Mended: h.GetMended()})
 	}
 	before := *log.Queue()
-	*log = garbage.Resume(c.pager, before.Dropped(), held)
+	*log = garbage.Resume(off.pager, before.Dropped(), held)
 	before.Drop(before.Last(), func(number uint64, packed string) {
 		record, left := rewrite(number, packed)
 		if log.Append(record, left.files, left.bytes); number%recordsPerRelief == 0 {
-			c.relieve(t)
+			off.loader.relieve(t)
 		}
 	})
 }
 
-func (c *Catalog) addMoved(t *Table, moved movedFiles) {
+func (off *Offline) addMoved(t *Table, moved movedFiles) {
 	for _, by := range slices.Sorted(maps.Keys(moved)) {
 		g, packed := moved[by], runstore.NewReader(by)
-		if c.addGarbage(t, g.names, g.files, g.bytes, packed.Successor()); t.state.Garbage.Last()%recordsPerRelief == 0 {
-			c.relieve(t)
+		if off.applier.addGarbage(t, g.names, g.files, g.bytes, packed.Successor()); t.state.Garbage.Last()%recordsPerRelief == 0 {
+			off.loader.relieve(t)
 		}
 	}
 }

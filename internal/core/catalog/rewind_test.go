@@ -17,13 +17,13 @@ import (
 // Only a rewind lets a table be dropped after a namesake with a higher id.
 func TestAReplicaThatRestartsAgreesOnTheLastDropOfARevivedTable(t *testing.T) {
 	c := newBackedUp()
-	past, spec := reloaded(t, c.Catalog), c.Table("t").Spec()
+	past, spec := reloaded(t, c.Catalog), c.Reader().Table("t").Spec()
 	create := func(droppedID *uint64) *wire.Command {
 		return &wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: spec, DroppedId: droppedID}}}
 	}
-	drop := &wire.Command{Op: &wire.Command_DropTable{DropTable: &tampv1.DropTableRequest{Table: "t", Id: uint64(c.Table("t").ID())}}}
+	drop := &wire.Command{Op: &wire.Command_DropTable{DropTable: &tampv1.DropTableRequest{Table: "t", Id: uint64(c.Reader().Table("t").ID())}}}
 	c.do(drop, create(nil))
-	if err := c.Rewind(past); err != nil {
+	if err := c.Offline().Rewind(past); err != nil {
 		t.Fatal(err)
 	}
 	c.Catalog = reloaded(t, c.Catalog)
@@ -40,7 +40,7 @@ func TestAReplicaThatRestartsAgreesOnTheLastDropOfARevivedTable(t *testing.T) {
 }
 
 func (c *backedUp) rewindTo(t *testing.T, past *Catalog) {
-	if err := c.Rewind(reloaded(t, past)); err != nil {
+	if err := c.Offline().Rewind(reloaded(t, past)); err != nil {
 		t.Fatal(err)
 	}
 	adopted, err := Load(bytes.NewReader(snapshotOf(t, c.Catalog)))
@@ -57,8 +57,8 @@ func (c *backedUp) mergeAll() {
 
 // collectAll reports every condemned removal as deleted, or as held.
 func (c *backedUp) collectAll(hold bool) {
-	report := &wire.Collected{Table: uint64(c.Table("t").state.TableID), Incarnation: c.Incarnation()}
-	for removal := range collect.OpenGarbage(c.DueGarbage(1))[0].Due {
+	report := &wire.Collected{Table: uint64(c.Reader().Table("t").state.TableID), Incarnation: c.Reader().Incarnation()}
+	for removal := range collect.OpenGarbage(c.Reader().DueGarbage(1))[0].Due {
 		if report.Through = removal.Number; hold {
 			report.Hold = append(report.Hold, removal.Number)
 		}
@@ -79,12 +79,12 @@ func TestInputsWaitForTheOutputThatASecondRewindBringsBack(t *testing.T) {
 		t.Run(fmt.Sprintf("%+v", tc), func(t *testing.T) {
 			c := newBackedUp()
 			if tc.imported {
-				req := &tampv1.ImportRequest{Table: "t", Id: uint64(c.Table("t").state.TableID)}
+				req := &tampv1.ImportRequest{Table: "t", Id: uint64(c.Reader().Table("t").state.TableID)}
 				for _, path := range []string{"old/a", "old/b"} {
 					req.Runs = append(req.Runs, &tampv1.Run{Files: []*tampv1.File{{Path: path, Bytes: 1, Rows: 1}}})
 				}
 				c.do(&wire.Command{Op: &wire.Command_Import{Import: req}})
-				resume := &tampv1.AlterTableRequest{Table: "t", Id: req.Id, Revision: c.Table("t").Info().Revision, MergingPaused: new(false)}
+				resume := &tampv1.AlterTableRequest{Table: "t", Id: req.Id, Revision: c.Reader().Table("t").Info().Revision, MergingPaused: new(false)}
 				c.do(&wire.Command{Op: &wire.Command_AlterTable{AlterTable: resume}})
 			} else {
 				c.do(c.beginIngest(2))
@@ -113,24 +113,24 @@ func TestInputsWaitForTheOutputThatASecondRewindBringsBack(t *testing.T) {
 			if tc.held || tc.imported {
 				c.collectAll(tc.held)
 			}
-			known := slices.Collect(c.Table("t").Known)
-			for unneeded := range c.Table("t").Image().Unneeded(1) {
+			known := slices.Collect(c.Reader().Table("t").Known)
+			for unneeded := range c.Reader().Table("t").Image().Unneeded(1) {
 				known = append(known, unneeded.Paths...)
 			}
 			slices.Sort(known)
 			c.rewindTo(t, merged)
 			if tc.backedUp {
-				c.end(c.Backups().LastId)
+				c.end(c.Reader().Backups().LastId)
 			}
-			if now := slices.Sorted(c.Table("t").Known); !slices.Equal(now, known) {
+			if now := slices.Sorted(c.Reader().Table("t").Known); !slices.Equal(now, known) {
 				t.Errorf("the table knew %q, and now knows %q", known, now)
 			}
-			if path := CondemnedOf(unmerged.Table("t").Image(), c.Table("t").Image()); (path != "") != tc.condemned {
+			if path := CondemnedOf(unmerged.Reader().Table("t").Image(), c.Reader().Table("t").Image()); (path != "") != tc.condemned {
 				t.Errorf("of the inputs, %q is condemned", path)
 			}
 			condemnAll(c.Catalog)
 			waiting := map[string]bool{}
-			for removal := range collect.OpenGarbage(c.DueGarbage(1))[0].Due {
+			for removal := range collect.OpenGarbage(c.Reader().DueGarbage(1))[0].Due {
 				for _, path := range slices.Concat(removal.Paths, removal.Imported()) {
 					if len(removal.Outputs) == 1 && output[removal.Outputs[0].Path] {
 						waiting[path] = true
@@ -158,13 +158,13 @@ func TestADeletionIsNotErasedWhileFilesThatARewindBroughtBackRemain(t *testing.T
 	c.collectAll(false)
 	c.rewindTo(t, after)
 	c.purgeAndSearch()
-	if d := c.Deletions(c.Table("t"), 0)[0]; d.State != tampv1.DeletionState_DELETION_STATE_DONE {
-		t.Errorf("beside %q, the deletion is %v", slices.Collect(c.Table("t").Known), d)
+	if d := c.Reader().Deletions(c.Reader().Table("t"), 0)[0]; d.State != tampv1.DeletionState_DELETION_STATE_DONE {
+		t.Errorf("beside %q, the deletion is %v", slices.Collect(c.Reader().Table("t").Known), d)
 	}
 	condemnAll(c.Catalog)
 	c.collectAll(false)
 	c.purgeAndSearch()
-	if d := c.Deletions(c.Table("t"), 0)[0]; d.State != tampv1.DeletionState_DELETION_STATE_ERASED {
+	if d := c.Reader().Deletions(c.Reader().Table("t"), 0)[0]; d.State != tampv1.DeletionState_DELETION_STATE_ERASED {
 		t.Errorf("with no file left, the deletion is %v", d)
 	}
 }
@@ -172,7 +172,7 @@ func TestADeletionIsNotErasedWhileFilesThatARewindBroughtBackRemain(t *testing.T
 func TestAnImportThatARewindForgotIsDoneAgainAndThenMayBeRevived(t *testing.T) {
 	c := newBackedUp()
 	empty := reloaded(t, c.Catalog)
-	req := &tampv1.ImportRequest{Table: "t", Id: uint64(c.Table("t").state.TableID), Runs: []*tampv1.Run{{Files: []*tampv1.File{{Path: "old/a", Bytes: 1, Rows: 1}}}}}
+	req := &tampv1.ImportRequest{Table: "t", Id: uint64(c.Reader().Table("t").state.TableID), Runs: []*tampv1.Run{{Files: []*tampv1.File{{Path: "old/a", Bytes: 1, Rows: 1}}}}}
 	c.do(&wire.Command{Op: &wire.Command_Import{Import: req}})
 	imported := reloaded(t, c.Catalog)
 	c.do(dropOf(c, &tampv1.Cells{}))
@@ -180,7 +180,7 @@ func TestAnImportThatARewindForgotIsDoneAgainAndThenMayBeRevived(t *testing.T) {
 	condemnAll(c.Catalog)
 	c.collectAll(false)
 	c.rewindTo(t, empty)
-	if info := c.Table("t").Info(); info.UnneededFiles > 0 {
+	if info := c.Reader().Table("t").Info(); info.UnneededFiles > 0 {
 		t.Errorf("the table is %v", info)
 	}
 	if again := c.do(&wire.Command{Op: &wire.Command_Import{Import: req}}); again.GetTable().GetFiles() != 1 || again.GetTable().GetBorrowed() {
@@ -188,7 +188,7 @@ func TestAnImportThatARewindForgotIsDoneAgainAndThenMayBeRevived(t *testing.T) {
 	}
 	c.rewindTo(t, empty)
 	c.rewindTo(t, imported)
-	if again := c.JudgeImport(req); !slices.Equal(again.GetPresent(), []bool{true}) || !again.GetTable().GetBorrowed() {
+	if again := c.Reader().JudgeImport(req); !slices.Equal(again.GetPresent(), []bool{true}) || !again.GetTable().GetBorrowed() {
 		t.Errorf("once it is revived, a repeat gives %v", again)
 	}
 }

@@ -76,11 +76,11 @@ type Reserved struct {
 }
 
 // ReservedSince returns, by the table's shard, those that a past state lacks.
-func (c *Catalog) ReservedSince(past *Catalog) map[uint32][]Reserved {
+func (off *Offline) ReservedSince(past *Catalog) map[uint32][]Reserved {
 	all := map[uint32][]Reserved{}
-	if c.shard == LedgerShard {
-		for change := range c.ledger.changesSince(&past.ledger) {
-			if id, shard := change.now.table, rules.ShardOfTableID(change.now.table); id != 0 && shard != c.shard {
+	if off.shard == LedgerShard {
+		for change := range off.tables.ledger.changesSince(&past.state.tables.ledger) {
+			if id, shard := change.now.table, rules.ShardOfTableID(change.now.table); id != 0 && shard != off.shard {
 				all[shard] = append(all[shard], Reserved{change.hash, id})
 			}
 		}
@@ -89,54 +89,54 @@ func (c *Catalog) ReservedSince(past *Catalog) map[uint32][]Reserved {
 }
 
 // Unreserve precedes a rewind. It removes what their own shard will not have after going back from its head to its past.
-func (c *Catalog) Unreserve(reserved []Reserved, head, past *Catalog) {
+func (off *Offline) Unreserve(reserved []Reserved, head, past *Catalog) {
 	type fate struct{ stays, exported bool }
 	fates := map[TableID]fate{}
 	for _, r := range reserved {
 		f, known := fates[r.table]
 		if !known {
-			f = fate{head.outlastsRewind(past, r.table), head.isExported(r.table)}
+			f = fate{head.offline.outlastsRewind(past, r.table), head.offline.isExported(r.table)}
 			fates[r.table] = f
 		}
-		had, _ := past.ledger.find(r.hash)
+		had, _ := past.state.tables.ledger.find(r.hash)
 		kept := f.exported || f.stays && had.table == r.table
 		if isUndoMark(r.hash, ledgerEntry{table: r.table}) {
 			kept = !f.stays
 		}
 		if !kept {
-			c.ledger.put(r.hash, ledgerEntry{})
-			c.ShedAtOnce(loadingBytes)
+			off.tables.ledger.put(r.hash, ledgerEntry{})
+			off.storage.ShedAtOnce(loadingBytes)
 		}
-		past.ShedAtOnce(loadingBytes)
+		past.storage.ShedAtOnce(loadingBytes)
 	}
 }
 
-func (c *Catalog) outlastsRewind(past *Catalog, id TableID) bool {
-	old := past.peek(id)
-	return old != nil && !old.state.Dropped || c.isExported(id)
+func (off *Offline) outlastsRewind(past *Catalog, id TableID) bool {
+	old := past.state.tables.peek(id)
+	return old != nil && !old.state.Dropped || off.isExported(id)
 }
 
-func (c *Catalog) isExported(id TableID) bool {
-	t := c.peek(id)
+func (off *Offline) isExported(id TableID) bool {
+	t := off.tables.peek(id)
 	return t != nil && t.state.Exported
 }
 
 // rewindImports follows the drops. It returns the tables whose later imports it has forgotten, and those that must count as borrowed.
-func (c *Catalog) rewindImports(past *Catalog) (forgotten, borrowed map[TableID]bool) {
+func (off *Offline) rewindImports(past *Catalog) (forgotten, borrowed map[TableID]bool) {
 	forgotten, borrowed = map[TableID]bool{}, map[TableID]bool{}
-	for change := range c.ledger.changesSince(&past.ledger) {
+	for change := range off.tables.ledger.changesSince(&past.state.tables.ledger) {
 		id, next := change.now.table, change.then
 		switch {
 		case isUndoMark(change.hash, change.then):
 			continue // What it had voided is removed.
 		case id == 0 || id == next.table:
-		case rules.ShardOfTableID(id) != c.shard:
+		case rules.ShardOfTableID(id) != off.shard:
 			next = change.now // Unreserve has left it.
 		case isUndoMark(change.hash, change.now):
-			if borrowed[id] = true; !c.outlastsRewind(past, id) {
+			if borrowed[id] = true; !off.outlastsRewind(past, id) {
 				continue
 			}
-		case c.isExported(id):
+		case off.isExported(id):
 			// A repeat must fail, since its runs would pass for present.
 			next, borrowed[id] = ledgerEntry{id, table.Mix(change.now.fingerprint, change.hash) | 1}, true
 		default:
@@ -145,29 +145,29 @@ func (c *Catalog) rewindImports(past *Catalog) (forgotten, borrowed map[TableID]
 		if change.then.table != id && change.then.table != 0 {
 			next, borrowed[change.then.table] = change.then, true
 		}
-		c.ledger.put(change.hash, next)
-		c.ShedAtOnce(loadingBytes)
+		off.tables.ledger.put(change.hash, next)
+		off.storage.ShedAtOnce(loadingBytes)
 	}
 	for _, id := range slices.Sorted(maps.Keys(forgotten)) {
-		if t := c.table(id); t != nil {
-			c.forgetObjects(t)
-			c.ShedAtOnce(loadingBytes)
+		if t := off.tables.table(id); t != nil {
+			off.forgetObjects(t)
+			off.storage.ShedAtOnce(loadingBytes)
 		}
 	}
 	return forgotten, borrowed
 }
 
 // hasImported reports whether the ledger gives a path to a table.
-func (c *Catalog) hasImported(id TableID, path string) bool {
-	e, _ := c.ledger.get(path)
+func (ts *tableSet) hasImported(id TableID, path string) bool {
+	e, _ := ts.ledger.get(path)
 	return e.table == id
 }
 
 // forgetObjects takes the imported objects that are no longer a table's out of all that has left it.
-func (c *Catalog) forgetObjects(t *Table) {
+func (off *Offline) forgetObjects(t *Table) {
 	var objects fileset.Set
 	note := func(from Origin, path string) bool {
-		if from.Counter == 0 && !c.hasImported(t.state.TableID, path) {
+		if from.Counter == 0 && !off.tables.hasImported(t.state.TableID, path) {
 			objects.Add(path, 0)
 		}
 		return true
@@ -176,7 +176,7 @@ func (c *Catalog) forgetObjects(t *Table) {
 	for record := range t.state.UnneededLog.All {
 		record.Files(note)
 	}
-	c.touch(t)
-	c.takeOutOfLeft(t, &objects, nil)
-	c.noteIfSpent(t)
+	off.applier.touch(t)
+	off.takeOutOfLeft(t, &objects, nil)
+	off.applier.noteIfSpent(t)
 }

@@ -35,9 +35,9 @@ var rewriteKinds = map[wire.RewriteKind]*rewriteKind{}
 
 func init() {
 	register[*wire.Command_StartRewrites]((*wire.Command).GetStartRewrites, command[*wire.StartRewrites]{
-		gate: (*Catalog).RefuseWrite, check: unchecked[*wire.StartRewrites], tableID: (*wire.StartRewrites).GetTable,
-		needs: (*Catalog).needsOfRewrites, apply: (*Catalog).startRewrites,
-		work: func(_ *Catalog, req *wire.StartRewrites) int { return len(req.GetStarts()) },
+		gate: (*shardState).RefuseWrite, check: unchecked[*wire.StartRewrites], tableID: (*wire.StartRewrites).GetTable,
+		needs: (*lookahead).needsOfRewrites, apply: (*applier).startRewrites,
+		work: func(_ *lookahead, req *wire.StartRewrites) int { return len(req.GetStarts()) },
 	})
 }
 
@@ -60,17 +60,17 @@ func (t *Table) RoomForRewrites() int {
 	return max(0, table.MaxOpenRewrites-len(t.merges))
 }
 
-func (c *Catalog) needsOfRewrites(req *wire.StartRewrites) {
+func (la *lookahead) needsOfRewrites(req *wire.StartRewrites) {
 	for _, s := range req.GetStarts() {
-		c.pager.Try(func() {
-			c.needsOfRuns(req.GetTable(), Cell{Partition: s.GetPartition(), Window: s.GetWindow()}, s.GetPositions())
+		la.pager.Try(func() {
+			la.needsOfRuns(req.GetTable(), Cell{Partition: s.GetPartition(), Window: s.GetWindow()}, s.GetPositions())
 		})
 	}
 }
 
-func (c *Catalog) startRewrites(req *wire.StartRewrites) *wire.Outcome {
-	t := c.table(TableID(req.GetTable()))
-	c.noteColumnsAdded(t, req.GetColumnsAddedBefore())
+func (ap *applier) startRewrites(req *wire.StartRewrites) *wire.Outcome {
+	t := ap.tables.table(TableID(req.GetTable()))
+	ap.noteColumnsAdded(t, req.GetColumnsAddedBefore())
 	for _, s := range req.GetStarts() {
 		if t == nil || !t.MayStart(s) {
 			continue
@@ -78,11 +78,11 @@ func (c *Catalog) startRewrites(req *wire.StartRewrites) *wire.Outcome {
 		positions := wire.Convert[Position](s.GetPositions())
 		for _, position := range positions {
 			if t.Reserved(position) {
-				c.cancel(t.yieldingJob(position))
+				ap.cancel(t.yieldingJob(position))
 			}
 		}
-		if m := c.startMerge(t, Cell{Partition: s.GetPartition(), Window: s.GetWindow()}, positions, &wire.MergeRound{MayCut: true, Rewrite: s.GetKind()}); m != nil {
-			c.observer.RoundEnded(m)
+		if m := ap.jobs.startMerge(t, Cell{Partition: s.GetPartition(), Window: s.GetWindow()}, positions, &wire.MergeRound{MayCut: true, Rewrite: s.GetKind()}); m != nil {
+			ap.observer.RoundEnded(m)
 		}
 	}
 	return &wire.Outcome{}

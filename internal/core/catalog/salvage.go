@@ -30,7 +30,7 @@ const MaxForgottenNamed = 1000
 
 func init() {
 	register[*wire.Command_Salvage]((*wire.Command).GetSalvage, command[*wire.SalvageStep]{
-		gate: (*Catalog).RefuseWrite, check: unchecked[*wire.SalvageStep], needs: (*Catalog).needsOfSalvage, applyAs: (*Catalog).salvageStep,
+		gate: (*shardState).RefuseWrite, check: unchecked[*wire.SalvageStep], needs: (*lookahead).needsOfSalvage, applyAs: (*applier).salvageStep,
 		level: func(step *wire.SalvageStep) uint32 {
 			if step.GetRequest() != 0 || step.GetKind() == wire.SalvageStep_KIND_REPORT {
 				return wire.Level5
@@ -66,45 +66,45 @@ func prefixOf(root string, in *wire.Ingest) string {
 	return PathOf(root, in, "")
 }
 
-func (c *Catalog) salvageStep(cmd *wire.Command, step *wire.SalvageStep) *wire.Outcome {
-	lists := salvage.get(c).GetLists()
+func (ap *applier) salvageStep(cmd *wire.Command, step *wire.SalvageStep) *wire.Outcome {
+	lists := salvage.get(ap.parts).GetLists()
 	index, found := slices.BinarySearchFunc(lists, step.List, func(l *wire.LostIngests, number uint64) int { return cmp.Compare(l.Number, number) })
-	answer := &wire.SalvageAnswer{Unlisted: salvage.get(c).GetUnlisted(), Did: &tampv1.TableSalvage{}, HasChanges: len(changes.get(c).GetLost()) > 0}
+	answer := &wire.SalvageAnswer{Unlisted: salvage.get(ap.parts).GetUnlisted(), Did: &tampv1.TableSalvage{}, HasChanges: len(changes.get(ap.parts).GetLost()) > 0}
 	outcome := &wire.Outcome{}
 	switch {
 	case step.Kind == wire.SalvageStep_KIND_CHANGES:
-		answer.Changes = c.lostChanges(step.Tables, step.GiveUp)
-		c.keepGivenUpChanges(step, answer.Changes)
+		answer.Changes = ap.history.lostChanges(step.Tables, step.GiveUp)
+		ap.keepGivenUpChanges(step, answer.Changes)
 	case step.Kind == wire.SalvageStep_KIND_REPORT:
-		answer.Kept = keptSalvage.get(c)
+		answer.Kept = keptSalvage.get(ap.parts)
 	case step.Kind == wire.SalvageStep_KIND_ASK && index < len(lists):
-		c.pageOf(lists[index], step.Offset, answer)
-	case found && step.Terms != c.termsOf(lists[index]):
+		ap.pageOf(lists[index], step.Offset, answer)
+	case found && step.Terms != ap.termsOf(lists[index]):
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "table %q was changed during its salvage: repeat that", lists[index].Spec.GetName())
 	case found && step.Kind == wire.SalvageStep_KIND_FORECAST:
-		c.forecast(lists[index], step, answer.Did)
+		ap.forecast(lists[index], step, answer.Did)
 	case found && lists[index].Ingests[0].Id == step.Id:
-		outcome = c.salvageFirst(cmd.GetOwner(), index, step, answer.Did)
+		outcome = ap.salvageFirst(cmd.GetOwner(), index, step, answer.Did)
 	case step.Token != nil: // Another salvage has got there first, or this is a repeat.
-		c.release(cmd.GetOwner(), &tampv1.ReleaseRequest{Token: step.Token})
+		ap.release(cmd.GetOwner(), &tampv1.ReleaseRequest{Token: step.Token})
 	}
-	outcome.Salvage, outcome.Cluster = answer, c.Cluster()
+	outcome.Salvage, outcome.Cluster = answer, ap.Cluster()
 	return outcome
 }
 
-func (c *Catalog) pageOf(list *wire.LostIngests, offset uint64, answer *wire.SalvageAnswer) {
+func (ap *applier) pageOf(list *wire.LostIngests, offset uint64, answer *wire.SalvageAnswer) {
 	rest, n := list.Ingests[min(offset, uint64(len(list.Ingests))):], 0
 	for bytes := 0; n < len(rest) && (n == 0 || bytes+rest[n].SizeVT() < salvagePageBytes); n++ {
 		bytes += rest[n].SizeVT()
 	}
 	answer.Page, answer.Did.Left = &wire.LostIngests{Number: list.Number, Spec: list.Spec, Ingests: rest[:n:n]}, uint64(len(list.Ingests))
-	if t := c.Table(list.Spec.GetName()); t != nil {
-		answer.Table, answer.Terms = t.Info(), c.termsOf(list)
+	if t := ap.tables.Table(list.Spec.GetName()); t != nil {
+		answer.Table, answer.Terms = t.Info(), ap.termsOf(list)
 	}
 }
 
-func (c *Catalog) termsOf(list *wire.LostIngests) uint64 {
-	t := c.Table(list.Spec.GetName())
+func (ap *applier) termsOf(list *wire.LostIngests) uint64 {
+	t := ap.tables.Table(list.Spec.GetName())
 	if t == nil {
 		return 0
 	}
@@ -123,8 +123,8 @@ type prospect struct {
 	sequences map[string]uint64
 }
 
-func (c *Catalog) prospectOf(list *wire.LostIngests, step *wire.SalvageStep) *prospect {
-	p := &prospect{Table: c.Table(list.Spec.GetName()), list: list, step: step, missing: slices.Sorted(slices.Values(step.Missing)), writes: list.WritesGivenUp}
+func (ap *applier) prospectOf(list *wire.LostIngests, step *wire.SalvageStep) *prospect {
+	p := &prospect{Table: ap.tables.Table(list.Spec.GetName()), list: list, step: step, missing: slices.Sorted(slices.Values(step.Missing)), writes: list.WritesGivenUp}
 	if p.Table != nil {
 		p.writes += p.state.WritesSum
 	}
@@ -179,8 +179,8 @@ func resultOfLost(in *wire.Ingest) *wire.Result {
 }
 
 // judgeLost says whether an ingest's producer has replayed it, or else why it cannot be committed.
-func (c *Catalog) judgeLost(p *prospect, in *wire.Ingest) (replayed bool, obstacle string) {
-	if p.Table == nil && rules.RestoredFrom(in.Producer) != 0 && c.Level() >= wire.Level4 {
+func (ap *applier) judgeLost(p *prospect, in *wire.Ingest) (replayed bool, obstacle string) {
+	if p.Table == nil && rules.RestoredFrom(in.Producer) != 0 && ap.Level() >= wire.Level4 {
 		return false, `there is no such table now, since its restore was lost too: repeat "tamp table restore"`
 	} else if p.Table == nil {
 		return false, `there is no such table now: bring it back with "tamp table restore", or create it as it was`
@@ -193,7 +193,7 @@ func (c *Catalog) judgeLost(p *prospect, in *wire.Ingest) (replayed bool, obstac
 	if in.Producer != "" {
 		producer := p.state.FindProducer(in.Producer)
 		if last = max(producer.Sequence, p.sequences[in.Producer]); in.Sequence <= producer.Sequence {
-			switch difference, alike := producer.Compare(in.Stride(), c.summaryOf(p.Table, resultOfLost(in))); {
+			switch difference, alike := producer.Compare(in.Stride(), ap.summaryOf(p.Table, resultOfLost(in))); {
 			case difference != "":
 				return false, fmt.Sprintf("%v of producer %q has since been committed with %s", in.Stride(), in.Producer, difference)
 			case !alike && in.From != nil:
@@ -227,12 +227,12 @@ func (c *Catalog) judgeLost(p *prospect, in *wire.Ingest) (replayed bool, obstac
 		return false, cmp.Or(p.state.NoWrites(), p.Phase().NoReads(p.state.Spec.GetName()))
 	}
 	for run := range runstore.Each(string(in.Runs)) {
-		if reason := c.closedCell(p.Table, run.Cell, entrance{}); reason != "" {
+		if reason := ap.closedCell(p.Table, run.Cell, entrance{}); reason != "" {
 			return false, reason
 		}
 	}
 	undone := p.state.DeletedSince
-	if c.Level() >= wire.Level4 {
+	if ap.Level() >= wire.Level4 {
 		if reason := p.misplacedCopy(in); reason != "" {
 			return false, reason
 		}
@@ -251,9 +251,9 @@ func (c *Catalog) judgeLost(p *prospect, in *wire.Ingest) (replayed bool, obstac
 }
 
 // tally adds an ingest's fate to a report, and reports whether it leaves its list.
-func (c *Catalog) tally(did *tampv1.TableSalvage, giveUp bool, in *wire.Ingest, replayed bool, obstacle string) bool {
+func (ap *applier) tally(did *tampv1.TableSalvage, giveUp bool, in *wire.Ingest, replayed bool, obstacle string) bool {
 	if obstacle != "" {
-		did.Obstacle = fmt.Sprintf("the ingest of %s*: %s", prefixOf(c.Settings().GetRoot(), in), obstacle)
+		did.Obstacle = fmt.Sprintf("the ingest of %s*: %s", prefixOf(ap.Settings().GetRoot(), in), obstacle)
 	}
 	switch {
 	case replayed:
@@ -270,14 +270,14 @@ func (c *Catalog) tally(did *tampv1.TableSalvage, giveUp bool, in *wire.Ingest, 
 	return true
 }
 
-func (c *Catalog) forecast(list *wire.LostIngests, step *wire.SalvageStep, did *tampv1.TableSalvage) {
-	p := c.prospectOf(list, step)
+func (ap *applier) forecast(list *wire.LostIngests, step *wire.SalvageStep, did *tampv1.TableSalvage) {
+	p := ap.prospectOf(list, step)
 	p.sequences = map[string]uint64{}
-	c.hiddenWork += len(list.Ingests)
+	ap.hiddenWork += len(list.Ingests)
 	var consent Consent
 	for i, in := range list.Ingests {
-		replayed, obstacle := c.judgeLost(p, in)
-		if !c.tally(did, step.GiveUp && consent.Covers(obstacle), in, replayed, obstacle) {
+		replayed, obstacle := ap.judgeLost(p, in)
+		if !ap.tally(did, step.GiveUp && consent.Covers(obstacle), in, replayed, obstacle) {
 			did.Left = uint64(len(list.Ingests) - i)
 			return
 		}
@@ -290,49 +290,49 @@ func (c *Catalog) forecast(list *wire.LostIngests, step *wire.SalvageStep, did *
 	}
 }
 
-func (c *Catalog) salvageFirst(owner uint64, index int, step *wire.SalvageStep, did *tampv1.TableSalvage) *wire.Outcome {
-	list := salvage.get(c).Lists[index]
-	p, in := c.prospectOf(list, step), list.Ingests[0]
-	replayed, obstacle := c.judgeLost(p, in)
+func (ap *applier) salvageFirst(owner uint64, index int, step *wire.SalvageStep, did *tampv1.TableSalvage) *wire.Outcome {
+	list := salvage.get(ap.parts).Lists[index]
+	p, in := ap.prospectOf(list, step), list.Ingests[0]
+	replayed, obstacle := ap.judgeLost(p, in)
 	switch sound := !replayed && obstacle == ""; {
 	case sound && step.Kind == wire.SalvageStep_KIND_BEGIN:
-		return cmp.Or(c.leaseTable(owner, p.state.Spec.GetName(), wire.LeaseKind_LEASE_KIND_INGEST), &wire.Outcome{})
+		return cmp.Or(ap.leaseTable(owner, p.state.Spec.GetName(), wire.LeaseKind_LEASE_KIND_INGEST), &wire.Outcome{})
 	case sound:
-		if answer := c.commitCopy(owner, p.Table, in, wire.TokenOf(step.Token)); answer != nil {
+		if answer := ap.commitCopy(owner, p.Table, in, wire.TokenOf(step.Token)); answer != nil {
 			return answer
 		}
 	case step.Token != nil:
-		c.release(owner, &tampv1.ReleaseRequest{Token: step.Token})
+		ap.release(owner, &tampv1.ReleaseRequest{Token: step.Token})
 	}
 	switch {
-	case !c.tally(did, step.GiveUp, in, replayed, obstacle):
+	case !ap.tally(did, step.GiveUp, in, replayed, obstacle):
 		did.Left = uint64(len(list.Ingests))
 		return &wire.Outcome{}
 	case obstacle != "":
-		c.endLost(index, hashOfLost(in))
+		ap.history.endLost(index, hashOfLost(in))
 	default:
-		c.endLost(index, 0)
+		ap.history.endLost(index, 0)
 	}
-	c.keepSalvaged(step.Request, list, did)
+	ap.keepSalvaged(step.Request, list, did)
 	return &wire.Outcome{}
 }
 
 // commitCopy returns nil if it has added the runs, and otherwise the answer.
-func (c *Catalog) commitCopy(owner uint64, t *Table, in *wire.Ingest, token wire.Token) *wire.Outcome {
-	l, _, answer := c.findLease(owner, token)
+func (ap *applier) commitCopy(owner uint64, t *Table, in *wire.Ingest, token wire.Token) *wire.Outcome {
+	l, _, answer := ap.findLease(owner, token)
 	switch {
 	case l == nil:
 		return answer
-	case c.Fenced():
-		return c.endLate(l, fencedReason)
-	case l.table != t || l.kind != wire.LeaseKind_LEASE_KIND_INGEST || !c.issuedTokens().Has(l.counter):
-		return c.endLate(l, "the table was replaced, or the cluster restarted, while the files were copied")
+	case ap.Fenced():
+		return ap.endLate(l, fencedReason)
+	case l.table != t || l.kind != wire.LeaseKind_LEASE_KIND_INGEST || !ap.history.issuedTokens().Has(l.counter):
+		return ap.endLate(l, "the table was replaced, or the cluster restarted, while the files were copied")
 	}
 	result := resultOfLost(in)
 	result.Runs = withPlainNames(result.Runs)
-	if fault := c.commitIngest(l, result, Origin{Incarnation: c.Incarnation(), Counter: l.counter}, in); fault != nil {
+	if fault := ap.commitIngest(l, result, Origin{Incarnation: ap.Incarnation(), Counter: l.counter}, in); fault != nil {
 		return fault
 	}
-	c.closeLease(l, committedVerdict(t.state.Version, wholeFingerprint(result)))
+	ap.closeLease(l, committedVerdict(t.state.Version, wholeFingerprint(result)))
 	return nil
 }

@@ -14,12 +14,12 @@ import (
 func forecastBesideADropOf(t *testing.T, name string, forgotten bool, laterTables int) *tampv1.TableSalvage {
 	t.Helper()
 	const create = `create_table {spec {name: %q format: "f" merge_rule: MERGE_RULE_APPEND_ONLY}}`
-	loser := &backedUp{Catalog: New(0, 1, newBackedUp().Settings())}
+	loser := &backedUp{Catalog: New(0, 1, newBackedUp().Reader().Settings())}
 	loser.do(loser.coldStart(1))
 	head := loser.fork(t)
 	head.do(head.coldStart(2))
 	head.act(t, "make")
-	id := head.byName["t"]
+	id := head.state.tables.byName["t"]
 	for i := range laterTables {
 		applyLines(t, head.Catalog, fmt.Sprintf(create, fmt.Sprint("later", i)))
 	}
@@ -29,12 +29,12 @@ func forecastBesideADropOf(t *testing.T, name string, forgotten bool, laterTable
 	if forgotten {
 		loser.Apply(&wire.Entry{TimeMs: 86_400_000})
 	}
-	if loser.byName["t"] == id || loser.forgotten(id) != forgotten {
-		t.Fatalf("the lost history has the tables %v, and has forgotten %d: %t", loser.byName, id, loser.forgotten(id))
+	if loser.state.tables.byName["t"] == id || loser.state.tables.forgotten(id) != forgotten {
+		t.Fatalf("the lost history has the tables %v, and has forgotten %d: %t", loser.state.tables.byName, id, loser.state.tables.forgotten(id))
 	}
-	head.inheritLost(loser.Catalog)
-	list := salvage.get(head.Catalog).Lists[0]
-	step := &wire.SalvageStep{Kind: wire.SalvageStep_KIND_FORECAST, List: list.Number, Terms: head.termsOf(list)}
+	head.applier.inheritLost(loser.Catalog)
+	list := salvage.get(head.state.parts).Lists[0]
+	step := &wire.SalvageStep{Kind: wire.SalvageStep_KIND_FORECAST, List: list.Number, Terms: head.applier.termsOf(list)}
 	return head.do(&wire.Command{Op: &wire.Command_Salvage{Salvage: step}}).GetSalvage().GetDid()
 }
 
@@ -58,7 +58,7 @@ func TestASalvageThatCannotTellWhoseDropItWasAdvisesKeepingTheTable(t *testing.T
 
 func TestASalvageNamesEachLostChangeUntilItIsRepeatedOrGivenUp(t *testing.T) {
 	t.Parallel()
-	loser := &backedUp{Catalog: New(0, 1, newBackedUp().Settings())}
+	loser := &backedUp{Catalog: New(0, 1, newBackedUp().Reader().Settings())}
 	loser.do(loser.coldStart(1))
 	loser.act(t, "make drop2")
 	head := loser.fork(t)
@@ -67,7 +67,7 @@ func TestASalvageNamesEachLostChangeUntilItIsRepeatedOrGivenUp(t *testing.T) {
 	loser.act(t, "make write drop1 remake")
 	applyLines(t, loser.Catalog, `configure {settings {backups_kept: 7}}`)
 	applyLines(t, loser.Catalog, `alter_table {table: "absent" merging_paused: true}`)
-	head.inherit(loser.Catalog)
+	head.applier.inherit(loser.Catalog)
 	head = head.fork(t)
 	want := func(giveUp bool, want ...string) {
 		t.Helper()
@@ -89,16 +89,16 @@ func TestASalvageNamesEachLostChangeUntilItIsRepeatedOrGivenUp(t *testing.T) {
 
 func TestALostChangeIsNotTakenForAnotherWithTheSameWords(t *testing.T) {
 	t.Parallel()
-	loser := &backedUp{Catalog: New(0, 1, newBackedUp().Settings())}
+	loser := &backedUp{Catalog: New(0, 1, newBackedUp().Reader().Settings())}
 	loser.do(loser.coldStart(1))
 	loser.act(t, "make")
 	head := loser.fork(t)
 	head.do(head.coldStart(2))
 	applyLines(t, loser.Catalog, `alter_table {table: "t" format_options: "one"}`)
 	applyLines(t, loser.Catalog, `alter_table {table: "t" format_options: "two"}`)
-	head.inherit(loser.Catalog)
+	head.applier.inherit(loser.Catalog)
 	applyLines(t, head.Catalog, `alter_table {table: "t" format_options: "three"}`)
-	if lost := head.lostChanges(nil, false); len(lost) != 2 {
+	if lost := head.state.history.lostChanges(nil, false); len(lost) != 2 {
 		t.Errorf("the lost changes are %v", lost)
 	}
 }

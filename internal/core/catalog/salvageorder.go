@@ -31,39 +31,39 @@ const maxDrops = 64
 const addAsNewest = "add --as-newest"
 
 // noteDrop precedes an operator's drop of cells.
-func (c *Catalog) noteDrop(t *Table, cells *tampv1.Cells, fingerprint uint64) {
-	if c.Level() < wire.Level4 {
+func (ap *applier) noteDrop(t *Table, cells *tampv1.Cells, fingerprint uint64) {
+	if ap.Level() < wire.Level4 {
 		return
 	}
-	d := c.changeDeletions(t)
-	d.LastRequest = table.Mix(fingerprint, t.state.Revision, c.lastCounter, uint64(c.timeMs))
+	d := ap.changeDeletions(t)
+	d.LastRequest = table.Mix(fingerprint, t.state.Revision, ap.lastCounter, uint64(ap.timeMs))
 	d.ForgotDrops = d.ForgotDrops || len(d.Drops) == maxDrops
 	d.Drops = append(slices.Clip(d.Drops[max(0, len(d.Drops)+1-maxDrops):]), &tampv1.Deletion{Number: d.Last, Request: d.LastRequest, Cells: table.CloneMessage(cells)})
 }
 
 // compareTables notes in a new list how its table differs between the local history and this one, which is being adopted.
-func (c *Catalog) compareTables(local *Catalog, list *wire.LostIngests) {
-	lost, adopted := local.peek(TableID(list.Ingests[0].Table)), c.peek(c.byName[list.Spec.GetName()])
-	hadDropped := func(history *Catalog, id TableID) bool {
-		shared, known := c.sharesTable(local, id)
+func (ap *applier) compareTables(local *Catalog, list *wire.LostIngests) {
+	lost, adopted := local.state.tables.peek(TableID(list.Ingests[0].Table)), ap.tables.peek(ap.tables.byName[list.Spec.GetName()])
+	hadDropped := func(history *shardState, id TableID) bool {
+		shared, known := ap.history.sharesTable(local, id)
 		if known && !shared {
 			return false
 		}
-		t := history.peek(id)
-		list.Unsure = !known && history.forgotten(id)
-		return history.forgotten(id) || t != nil && t.state.Dropped && t.state.Spec.GetName() == list.Spec.GetName()
+		t := history.tables.peek(id)
+		list.Unsure = !known && history.tables.forgotten(id)
+		return history.tables.forgotten(id) || t != nil && t.state.Dropped && t.state.Spec.GetName() == list.Spec.GetName()
 	}
 	switch list.Removals = lost.state.Removals(); {
 	case adopted == nil:
 		// An operator brings it back for the salvage. But the new table will not know of the old one's last removals.
-		if list.Absent = true; hadDropped(c, lost.state.TableID) && c.hasTable(lost.state.TableID) {
-			last := c.peek(lost.state.TableID).state.Deletions.GetLastRequest()
+		if list.Absent = true; hadDropped(ap.shardState, lost.state.TableID) && ap.tables.hasTable(lost.state.TableID) {
+			last := ap.tables.peek(lost.state.TableID).state.Deletions.GetLastRequest()
 			list.Dropped = last != 0 && table.CountThrough(list.Removals, last) == 0
 		}
 		return
-	case hadDropped(local, adopted.state.TableID):
+	case hadDropped(&local.state, adopted.state.TableID):
 		list.Predecessor = uint64(adopted.state.TableID)
-	case hadDropped(c, lost.state.TableID):
+	case hadDropped(ap.shardState, lost.state.TableID):
 		list.Successor = uint64(adopted.state.TableID)
 	}
 	list.AdoptedRemoval = adopted.state.Deletions.GetLastRequest()
@@ -77,18 +77,18 @@ func (c *Catalog) compareTables(local *Catalog, list *wire.LostIngests) {
 }
 
 // noteDropOfTable precedes one. That of a list's predecessor only repeats a lost drop, and an unfinished table has had no write.
-func (c *Catalog) noteDropOfTable(t *Table) {
-	if c.Level() < wire.Level4 || t.Phase().Unfinished() != "" {
+func (hist *shardHistory) noteDropOfTable(t *Table) {
+	if hist.Level() < wire.Level4 || t.Phase().Unfinished() != "" {
 		return
 	}
-	for i, list := range salvage.get(c).GetLists() {
+	for i, list := range salvage.get(hist.parts).GetLists() {
 		madeInVain := list.Absent && t.state.LastPosition == 0 && t.state.Deletions.GetLastRequest() == 0
 		if list.Spec.GetName() == t.state.Spec.GetName() && list.Predecessor != uint64(t.state.TableID) && !madeInVain {
-			had := salvage.get(c)
+			had := salvage.get(hist.parts)
 			next := &wire.Salvage{Lists: slices.Clone(had.Lists), LastNumber: had.LastNumber, Unlisted: had.Unlisted}
 			next.Lists[i] = withIngests(list, list.Ingests)
 			next.Lists[i].Dropped = true
-			salvage.set(c, next)
+			salvage.set(hist.parts, next)
 		}
 	}
 }

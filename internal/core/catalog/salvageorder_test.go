@@ -28,18 +28,18 @@ func (c *backedUp) act(t *testing.T, steps string) {
 		case "write":
 			writeWindows(c.Catalog, 1, 1)
 		case "delete":
-			c.do(deleteKey(c.Catalog, table.Mix(c.lastCounter, c.calls), "k"))
+			c.do(deleteKey(c.Catalog, table.Mix(c.state.lastCounter, c.calls), "k"))
 		case "finish":
-			counts := []*wire.DeletionCount{{Request: c.Table("t").state.Deletions.GetOpen()[0].Shown.Request}}
-			c.do(&wire.Command{Op: &wire.Command_DeletionProgress{DeletionProgress: &wire.DeletionProgress{Table: uint64(c.byName["t"]), Incarnation: c.Incarnation(), Counts: counts}}})
+			counts := []*wire.DeletionCount{{Request: c.Reader().Table("t").state.Deletions.GetOpen()[0].Shown.Request}}
+			c.do(&wire.Command{Op: &wire.Command_DeletionProgress{DeletionProgress: &wire.DeletionProgress{Table: uint64(c.state.tables.byName["t"]), Incarnation: c.Reader().Incarnation(), Counts: counts}}})
 		case "pause", "resume":
-			c.pauseDeletions(c.Table("t"), step == "pause")
+			c.applier.pauseDeletions(c.Reader().Table("t"), step == "pause")
 		case "drop1", "drop2":
-			do(`alter_table {table: "t" id: %d revision: %d drop {min_window: %s max_window: %[3]s}}`, c.byName["t"], c.Table("t").state.Revision, step[4:])
+			do(`alter_table {table: "t" id: %d revision: %d drop {min_window: %s max_window: %[3]s}}`, c.state.tables.byName["t"], c.Reader().Table("t").state.Revision, step[4:])
 		case "remake":
 			c.act(t, "unmake make")
 		case "unmake":
-			do(`drop_table {table: "t" id: %d}`, c.byName["t"])
+			do(`drop_table {table: "t" id: %d}`, c.state.tables.byName["t"])
 		case "make":
 			do(`create_table {spec {name: "t" format: "f" merge_rule: MERGE_RULE_APPEND_ONLY}}`)
 		case "fill":
@@ -104,12 +104,12 @@ func TestASalvageKeepsEachWriteOnItsSideOfEveryRemovalOfRows(t *testing.T) {
 		loser.act(t, test.lost)
 		head.do(head.coldStart(2))
 		head.act(t, test.adopted)
-		head.inheritLost(loser.Catalog)
+		head.applier.inheritLost(loser.Catalog)
 		head = head.fork(t)
 		head.calls = 1000
 		head.act(t, test.repeated)
-		list := salvage.get(head.Catalog).Lists[0]
-		step := &wire.SalvageStep{Kind: wire.SalvageStep_KIND_FORECAST, List: list.Number, Terms: head.termsOf(list), UndoDeletions: test.undo}
+		list := salvage.get(head.state.parts).Lists[0]
+		step := &wire.SalvageStep{Kind: wire.SalvageStep_KIND_FORECAST, List: list.Number, Terms: head.applier.termsOf(list), UndoDeletions: test.undo}
 		did := head.do(&wire.Command{Op: &wire.Command_Salvage{Salvage: step}}).GetSalvage().GetDid()
 		if did.GetCommitted() != test.committed || !strings.Contains(did.GetObstacle(), test.obstacle) || (did.GetLeft() == 0) != (test.obstacle == "") {
 			t.Errorf("%+v: %v", test, did)

@@ -32,7 +32,7 @@ func TestScripts(t *testing.T) {
 			var out strings.Builder
 			switch d.Cmd {
 			case "apply":
-				before, frozen := snapshotOf(t, c), c.Freeze()
+				before, frozen := snapshotOf(t, c), c.Storage().Freeze()
 				for _, outcome := range c.Apply(parseEntry(t, d)) {
 					fmt.Fprintln(&out, describe(outcome))
 				}
@@ -45,7 +45,7 @@ func TestScripts(t *testing.T) {
 			case "list":
 				filter := &tampv1.ListFilesRequest{}
 				parse(t, d.Input, filter)
-				image := c.Table(filter.GetTable()).Image()
+				image := c.Reader().Table(filter.GetTable()).Image()
 				fmt.Fprintf(&out, "version %d, backlog %d\n", image.Version(), image.Backlog())
 				listing.Runs(image, filter, func(run *tampv1.Run) bool {
 					fmt.Fprint(&out, describeRun(run))
@@ -62,28 +62,28 @@ func TestScripts(t *testing.T) {
 						return true
 					}
 				}
-				for _, g := range collect.OpenGarbage(c.DueGarbage(10)) {
+				for _, g := range collect.OpenGarbage(c.Reader().DueGarbage(10)) {
 					g.Due(show("due"))
 				}
-				for _, g := range collect.OpenGarbage(c.HeldGarbage()) {
+				for _, g := range collect.OpenGarbage(c.Reader().HeldGarbage()) {
 					g.Held(show("held"))
 				}
-				fmt.Fprintf(&out, "%d files in all\n", c.GarbageFiles())
+				fmt.Fprintf(&out, "%d files in all\n", c.Reader().GarbageFiles())
 			case "unneeded":
-				for table := range c.WithUnneeded(0) {
+				for table := range c.Reader().WithUnneeded(0) {
 					for part := range table.Image().Unneeded(1) {
 						fmt.Fprintf(&out, "table %d through %d: %v\n", part.GetId(), part.GetThrough(), part.GetPaths())
 					}
 				}
 			case "orphans":
-				fmt.Fprintln(&out, collect.NewSweep(c.Sweep([]TableID{64})).Orphans(strings.Fields(d.Input)))
+				fmt.Fprintln(&out, collect.NewSweep(c.Reader().Sweep([]TableID{64})).Orphans(strings.Fields(d.Input)))
 			case "tables":
-				for table := range c.TablesAfter(0) {
+				for table := range c.Reader().TablesAfter(0) {
 					fmt.Fprintf(&out, "table %d %q, dropped: %v\n", table.ID(), table.Spec().GetName(), table.Dropped())
 				}
-				fmt.Fprintln(&out, "waits for the clock:", c.HasDeadline())
+				fmt.Fprintln(&out, "waits for the clock:", c.Reader().HasDeadline())
 			case "jobs":
-				jobs, _ := c.Jobs(nil, nil, 10)
+				jobs, _ := c.Reader().Jobs(nil, nil, 10)
 				for j := range jobs {
 					fmt.Fprintf(&out, "job %d: %v, %d inputs, %d failures %q %s\n", j.GetJob().GetId(), j.GetState(),
 						len(j.GetJob().GetInputs()), j.GetFailures(), j.GetLastFailure(), j.GetBadPath())
@@ -180,7 +180,7 @@ func describeRun(run *tampv1.Run) string {
 	return s
 }
 
-func snapshotOf(t testing.TB, c *Catalog) []byte { return bytesOf(t, c.Freeze()) }
+func snapshotOf(t testing.TB, c *Catalog) []byte { return bytesOf(t, c.Storage().Freeze()) }
 
 func bytesOf(t testing.TB, frozen io.WriterTo) []byte {
 	var b bytes.Buffer
@@ -193,13 +193,13 @@ func bytesOf(t testing.TB, frozen io.WriterTo) []byte {
 func reloaded(t testing.TB, c *Catalog) *Catalog {
 	saved := snapshotOf(t, c)
 	loaded, err := Load(bytes.NewReader(saved))
-	if err := errors.Join(err, c.Check()); err != nil {
+	if err := errors.Join(err, c.Reader().Check()); err != nil {
 		t.Fatal(err)
 	}
-	if err := loaded.Check(); err != nil {
+	if err := loaded.Reader().Check(); err != nil {
 		t.Fatal(err)
 	}
-	if loaded.Digest() != c.Digest() {
+	if loaded.Storage().Digest() != c.Storage().Digest() {
 		t.Fatal("a loaded snapshot has another digest")
 	}
 	if !bytes.Equal(snapshotOf(t, loaded), saved) {

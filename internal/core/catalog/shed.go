@@ -38,107 +38,107 @@ type shedding struct {
 }
 
 // UseDisk lets a catalog that has none keep its bulk in segments.
-func (c *Catalog) UseDisk(w *segment.Writer) {
-	c.pager.Use(w)
-	c.verdicts.useDisk()
-	for t := range c.AwakeTables {
-		c.noteUnsaved(t)
+func (st *Storage) UseDisk(w *segment.Writer) {
+	st.pager.Use(w)
+	st.leases.verdicts.useDisk()
+	for t := range st.tables.AwakeTables {
+		st.tables.noteUnsaved(t)
 	}
 }
 
 // Pager returns the catalog's way to its disk.
-func (c *Catalog) Pager() *pager.Pager { return c.pager }
+func (rd *Reader) Pager() *pager.Pager { return rd.pager }
 
 // Memory returns about how many bytes sweeps could free.
-func (c *Catalog) Memory() uint64 {
-	return c.pager.DirtyBytes() + c.pager.HeldBytes() + uint64(c.tables.Len())*awakeTableBytes
+func (ts *tableSet) Memory() uint64 {
+	return ts.pager.DirtyBytes() + ts.pager.HeldBytes() + uint64(ts.awake.Len())*awakeTableBytes
 }
 
 // KeepWithin begins a sweep if the catalog may outgrow a budget. What one sweep saves is let go only by the next, so each gets half.
-func (c *Catalog) KeepWithin(bytes uint64) {
-	c.slabPool.Allow(bytes)
-	if s := &c.shedding; c.pager.HasDisk() && !s.underWay && c.Memory() > s.floor+bytes/2 {
+func (ts *tableSet) KeepWithin(bytes uint64) {
+	ts.slabPool.Allow(bytes)
+	if s := &ts.shedding; ts.pager.HasDisk() && !s.underWay && ts.Memory() > s.floor+bytes/2 {
 		s.underWay, s.pressed = true, true
 	}
 }
 
 // ShedIdle begins a sweep, which puts to sleep the tables that have had no use since the last.
-func (c *Catalog) ShedIdle() { c.shedding.underWay = c.pager.HasDisk() }
+func (st *Storage) ShedIdle() { st.tables.shedding.underWay = st.pager.HasDisk() }
 
 // ShedAtOnce is KeepWithin for a catalog that serves nobody.
-func (c *Catalog) ShedAtOnce(bytes uint64) {
-	c.ledger.entries.MergeAll()
-	for c.KeepWithin(bytes); c.shedding.underWay; {
-		c.Shed()
+func (st *Storage) ShedAtOnce(bytes uint64) {
+	st.tables.ledger.entries.MergeAll()
+	for st.tables.KeepWithin(bytes); st.tables.shedding.underWay; {
+		st.Shed()
 	}
 }
 
 // Sweeps counts those that have ended. What a Try has read outlasts one.
-func (c *Catalog) Sweeps() uint64 { return c.shedding.sweeps }
+func (st *Storage) Sweeps() uint64 { return st.tables.shedding.sweeps }
 
 // Shed takes a step of the sweep, if one is under way, and of the ledger's merges. It reports whether there are more.
-func (c *Catalog) Shed() (more bool) {
-	merging := c.pager.HasDisk() && !c.pager.Writer().Store().Congested() && c.ledger.entries.Merge()
-	return c.sweepOn() || merging
+func (st *Storage) Shed() (more bool) {
+	merging := st.pager.HasDisk() && !st.pager.Writer().Store().Congested() && st.tables.ledger.entries.Merge()
+	return st.sweepOn() || merging
 }
 
-func (c *Catalog) sweepOn() (more bool) {
-	s := &c.shedding
+func (st *Storage) sweepOn() (more bool) {
+	s := &st.tables.shedding
 	if !s.underWay {
 		return false
 	}
 	// A commit waits for several steps, and a large catalog's pages are slow to save. So they start small, and grow until no rate of change outruns them.
 	s.steps++
 	for work := workPerStep/8 + s.steps; work > 0; {
-		if last := c.tables.Get(s.after); last != nil && s.slabsLeft > 0 {
+		if last := st.tables.awake.Get(s.after); last != nil && s.slabsLeft > 0 {
 			s.slabsLeft, work = last.state.RunList.TouchSlabs(s.slabsLeft, work), work-s.slabsLeft
 			continue
 		}
 		var t *Table
-		c.tablesInOrder.Ascend(s.after+1, func(_ TableID, next *Table) bool {
+		st.tables.awakeInOrder.Ascend(s.after+1, func(_ TableID, next *Table) bool {
 			t = next
 			return false
 		})
 		if t != nil {
-			work = c.shedTable(t, work)
-		} else if work = c.saveRest(work); work > 0 {
-			c.endSweep()
+			work = st.shedTable(t, work)
+		} else if work = st.saveRest(work); work > 0 {
+			st.endSweep()
 			return false
 		}
 	}
 	return true
 }
 
-func (c *Catalog) endSweep() {
-	c.pager.Rotate()
-	c.noteFlushes()
-	c.shedVerdicts()
+func (st *Storage) endSweep() {
+	st.pager.Rotate()
+	st.tables.noteFlushes()
+	st.shedVerdicts()
 	asleep := func(t *Table) bool { return t.asleep }
-	c.unsaved, c.stale, c.digests.changed = slices.DeleteFunc(c.unsaved, asleep), slices.DeleteFunc(c.stale, asleep), slices.DeleteFunc(c.digests.changed, asleep)
-	s := &c.shedding
-	*s = shedding{floor: c.Memory() - c.pager.DirtyBytes(), sweeps: s.sweeps + 1, discarded: s.discarded}
+	st.tables.unsaved, st.tables.stale, st.digests.changed = slices.DeleteFunc(st.tables.unsaved, asleep), slices.DeleteFunc(st.tables.stale, asleep), slices.DeleteFunc(st.digests.changed, asleep)
+	s := &st.tables.shedding
+	*s = shedding{floor: st.tables.Memory() - st.pager.DirtyBytes(), sweeps: s.sweeps + 1, discarded: s.discarded}
 }
 
 // shedTable returns the work that is left.
-func (c *Catalog) shedTable(t *Table, work int) int {
+func (st *Storage) shedTable(t *Table, work int) int {
 	if !t.used {
 		work = t.state.RunList.Flush(work)
 	}
-	if c.shedding.pressed || !t.used {
-		work = c.save(t, work)
+	if st.tables.shedding.pressed || !t.used {
+		work = st.save(t, work)
 	}
 	if work <= 0 {
 		return 0
 	}
-	c.shedding.after, c.shedding.slabsLeft = t.state.TableID, t.state.RunList.SlabCount()
-	if !t.used && c.maySleep(t) {
-		c.sleep(t)
+	st.tables.shedding.after, st.tables.shedding.slabsLeft = t.state.TableID, t.state.RunList.SlabCount()
+	if !t.used && st.leases.maySleep(t) {
+		st.tables.sleep(t)
 		return work - workPerTable
 	}
 	t.used = false
-	c.dropImage(t) // Its view keeps files from being deleted.
+	st.tables.dropImage(t) // Its view keeps files from being deleted.
 	for s := range t.heldSpans {
-		c.pager.Try(func() { t.state.RunList.Touch(s) })
+		st.pager.Try(func() { t.state.RunList.Touch(s) })
 	}
 	return work - workPerTable - len(t.jobList)
 }
@@ -158,33 +158,33 @@ func (t *Table) heldSpans(yield func(Span) bool) {
 }
 
 // save puts a table's changes in segments, apart from its slabs. It has finished if any of its work is left.
-func (c *Catalog) save(t *Table, work int) int {
+func (st *Storage) save(t *Table, work int) int {
 	if !t.state.RunList.TreeSaved() {
-		c.dropImage(t)
+		st.tables.dropImage(t)
 		work = t.state.RunList.Save(uint64(t.state.TableID), t.NewestWins(), work)
 	}
-	return c.saveQueues(t, work)
+	return st.saveQueues(t, work)
 }
 
 // saveRest is save for what belongs to no table.
-func (c *Catalog) saveRest(work int) int {
-	return c.ledger.entries.Save(c.verdicts.save(work))
+func (st *Storage) saveRest(work int) int {
+	return st.tables.ledger.entries.Save(st.leases.verdicts.save(work))
 }
 
 // discardList takes a list that no table has any more. Freeing a large one takes many reads, so no apply does that.
-func (c *Catalog) discardList(l *runstore.List) {
-	if l.FlushAll(); c.pager.HasDisk() {
-		c.shedding.discarded = append(c.shedding.discarded, *l)
+func (ts *tableSet) discardList(l *runstore.List) {
+	if l.FlushAll(); ts.pager.HasDisk() {
+		ts.shedding.discarded = append(ts.shedding.discarded, *l)
 	} else {
 		l.Discard(math.MaxInt)
 	}
-	*l = runstore.NewList(c.pager)
+	*l = runstore.NewList(ts.pager)
 }
 
-func (c *Catalog) freeDiscarded(work int) {
-	s := &c.shedding
+func (ts *tableSet) freeDiscarded(work int) {
+	s := &ts.shedding
 	if n := len(s.discarded) - 1; n >= 0 {
-		c.pager.Try(func() {
+		ts.pager.Try(func() {
 			if s.discarded[n].Discard(4 * work) {
 				s.discarded = s.discarded[:n]
 			}

@@ -27,21 +27,21 @@ func TestSlabsChangeNoAnswer(t *testing.T) {
 		both := func(cmd *wire.Command) {
 			lazy.do(cmd)
 			eager.do(cmd)
-			eager.Table("t").state.RunList.FlushAll()
+			eager.Reader().Table("t").state.RunList.FlushAll()
 		}
 		for step := range 400 {
 			window := random.Int64N(3)
-			last := lazy.Table("t").state.LastPosition
+			last := lazy.Reader().Table("t").state.LastPosition
 			s := Span{Cell: Cell{Window: window}, First: last - min(last, Position(random.Uint64N(30)))}
 			s.Last = s.First + Position(random.Uint64N(20))
 			margin := []int{0, 1, 1, 5, 40}[random.IntN(5)]
-			runs := lazy.Table("t").Around(s, margin, nil)
-			if want := eager.Table("t").Around(s, margin, nil); !slices.EqualFunc(runs, want, func(a, b Run) bool { return a.Record == b.Record }) {
+			runs := lazy.Reader().Table("t").Around(s, margin, nil)
+			if want := eager.Reader().Table("t").Around(s, margin, nil); !slices.EqualFunc(runs, want, func(a, b Run) bool { return a.Record == b.Record }) {
 				t.Fatalf("seed %d, step %d: around %v by %d are %d runs, unlike the %d in the tree", seed, step, s, margin, len(runs), len(want))
 			}
 			switch filter := (&tampv1.ListFilesRequest{MinWindow: &window, MaxWindow: &window}); random.IntN(16) {
 			case 0:
-				if !slices.Equal(listingOf(lazy.Table("t").ImageFor(filter), filter), listingOf(eager.Table("t").Image(), filter)) {
+				if !slices.Equal(listingOf(lazy.Reader().Table("t").ImageFor(filter), filter), listingOf(eager.Reader().Table("t").Image(), filter)) {
 					t.Fatalf("seed %d, step %d: window %d is listed otherwise", seed, step, window)
 				}
 			case 1, 2:
@@ -52,7 +52,7 @@ func TestSlabsChangeNoAnswer(t *testing.T) {
 						grant.Positions, rows = append(grant.Positions, uint64(run.Position)), rows+run.Facts().Rows
 					}
 					both(&wire.Command{Op: &wire.Command_Grant{Grant: grant}})
-					both(resultOf(&tampv1.Lease{Token: &tampv1.Token{Incarnation: 1, Counter: lazy.lastCounter}}, 1, rows))
+					both(resultOf(&tampv1.Lease{Token: &tampv1.Token{Incarnation: 1, Counter: lazy.state.lastCounter}}, 1, rows))
 				}
 			default:
 				req, _ := lazy.ingestInto([]Cell{s.Cell})
@@ -60,7 +60,7 @@ func TestSlabsChangeNoAnswer(t *testing.T) {
 				both(commitOf(req))
 			}
 		}
-		if lazy.Digest() != eager.Digest() || !slices.Equal(snapshotOf(t, reloaded(t, lazy.Catalog)), snapshotOf(t, eager.Catalog)) {
+		if lazy.Storage().Digest() != eager.Storage().Digest() || !slices.Equal(snapshotOf(t, reloaded(t, lazy.Catalog)), snapshotOf(t, eager.Catalog)) {
 			t.Fatalf("seed %d: the replicas differ", seed)
 		}
 	}
@@ -77,16 +77,16 @@ func TestSlabsAreFlushedWhenIdleOrTooMany(t *testing.T) {
 		req, _ := c.ingestInto(some)
 		c.do(commitOf(req))
 	}
-	if slabs := c.slabPool.Len(); slabs >= cells || slabs < cells/2 {
+	if slabs := c.state.tables.slabPool.Len(); slabs >= cells || slabs < cells/2 {
 		t.Errorf("%d cells have %d slabs", cells, slabs)
 	}
-	before := listingOf(c.Table("t").Image(), &tampv1.ListFilesRequest{})
-	for end := c.timeMs + 3*sweepSlabsEveryMs; c.timeMs < end; {
-		c.Apply(&wire.Entry{TimeMs: c.timeMs + 100})
+	before := listingOf(c.Reader().Table("t").Image(), &tampv1.ListFilesRequest{})
+	for end := c.state.timeMs + 3*sweepSlabsEveryMs; c.state.timeMs < end; {
+		c.Apply(&wire.Entry{TimeMs: c.state.timeMs + 100})
 	}
-	c.touch(c.Table("t"))
-	if c.slabPool.Len() > 0 || !slices.Equal(listingOf(c.Table("t").Image(), &tampv1.ListFilesRequest{}), before) || c.Check() != nil {
-		t.Errorf("%d idle slabs are left, or the table has changed (%v)", c.slabPool.Len(), c.Check())
+	c.applier.touch(c.Reader().Table("t"))
+	if c.state.tables.slabPool.Len() > 0 || !slices.Equal(listingOf(c.Reader().Table("t").Image(), &tampv1.ListFilesRequest{}), before) || c.Reader().Check() != nil {
+		t.Errorf("%d idle slabs are left, or the table has changed (%v)", c.state.tables.slabPool.Len(), c.Reader().Check())
 	}
 }
 
@@ -99,15 +99,15 @@ func TestSlabsOutlastSweepsAndCheckpointsAndMayBeFlushedBetweenThem(t *testing.T
 			continue
 		}
 		r.sweep()
-		r.Checkpoint()
-		if kept += r.slabPool.Len(); i%80 == 39 {
-			for table := range r.AwakeTables {
+		r.Storage().Checkpoint()
+		if kept += r.state.tables.slabPool.Len(); i%80 == 39 {
+			for table := range r.Reader().AwakeTables {
 				table.state.RunList.Flush(1) // As planning may, with no change to the table.
 			}
 		}
 		r.restart()
 	}
-	if kept == 0 || r.Digest() != leader.Digest() || !slices.Equal(snapshotOf(t, r.Catalog), snapshotOf(t, leader.Catalog)) {
+	if kept == 0 || r.Storage().Digest() != leader.Storage().Digest() || !slices.Equal(snapshotOf(t, r.Catalog), snapshotOf(t, leader.Catalog)) {
 		t.Errorf("%d slabs were kept, or the state is not the leader's", kept)
 	}
 }

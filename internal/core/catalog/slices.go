@@ -24,16 +24,16 @@ const MaxSlices = 2048
 func (t *Table) SliceCapability() string { return t.state.Spec.GetFormat() + tampv1.SlicesCapability }
 
 // NeededForFirstJob returns the capability that the grant of a new job must name. The round may be nil.
-func (c *Catalog) NeededForFirstJob(t *Table, round *wire.MergeRound) string {
-	if parts := round.GetParts(); len(parts) > 0 && c.isSliced(parts[0]) {
+func (sh *shared) NeededForFirstJob(t *Table, round *wire.MergeRound) string {
+	if parts := round.GetParts(); len(parts) > 0 && sh.isSliced(parts[0]) {
 		return t.SliceCapability()
 	}
 	return t.NeededOfWorkers()
 }
 
 // isSliced takes a part of a round.
-func (c *Catalog) isSliced(part *wire.Part) bool {
-	return len(part.GetSlices()) > 0 && c.Level() >= wire.Level5
+func (sh *shared) isSliced(part *wire.Part) bool {
+	return len(part.GetSlices()) > 0 && sh.Level() >= wire.Level5
 }
 
 // Slice returns nil unless the job is a slice. The result must not be changed.
@@ -79,7 +79,7 @@ func (m *Merge) findPack(minKey []byte) (int, bool) {
 }
 
 // addSlicedPack makes the slices of a round's part, and reports whether the part is sound.
-func (c *Catalog) addSlicedPack(m *Merge, part *wire.Part, drafts []draft) bool {
+func (ap *applier) addSlicedPack(m *Merge, part *wire.Part, drafts []draft) bool {
 	planned := part.GetSlices()
 	keys := make([][]byte, 0, len(planned))
 	for _, s := range planned[1:] {
@@ -92,7 +92,7 @@ func (c *Catalog) addSlicedPack(m *Merge, part *wire.Part, drafts []draft) bool 
 	m.saved.Sliced = append(m.saved.Sliced, pack)
 	for i, s := range piecesOf(nil, keys) {
 		s.DivideInto = min(planned[i].GetSlice().GetDivideInto(), rules.MaxDividedInto)
-		c.addSlice(m, pack, &wire.PartSlice{Slice: s, Bytes: planned[i].GetBytes()}, drafts)
+		ap.addSlice(m, pack, &wire.PartSlice{Slice: s, Bytes: planned[i].GetBytes()}, drafts)
 	}
 	return true
 }
@@ -103,10 +103,10 @@ func wholeOf(pack *wire.SlicedPack) *wire.Part {
 }
 
 // addSlice returns nil if no file reaches the slice, which then needs no job.
-func (c *Catalog) addSlice(m *Merge, pack *wire.SlicedPack, s *wire.PartSlice, drafts []draft) *Job {
+func (ap *applier) addSlice(m *Merge, pack *wire.SlicedPack, s *wire.PartSlice, drafts []draft) *Job {
 	part := wholeOf(pack)
 	part.Slice = s
-	j := c.addPart(m, c.lastJob+1, part, drafts)
+	j := ap.addPart(m, ap.jobs.lastJob+1, part, drafts)
 	if j != nil {
 		pack.Jobs++
 	}
@@ -137,24 +137,24 @@ func piecesOf(s *tampv1.Slice, keys [][]byte) []*tampv1.Slice {
 }
 
 // replaceSlice ends a slice's job, and has its pieces wait.
-func (c *Catalog) replaceSlice(j *Job, pieces ...*wire.PartSlice) {
+func (ap *applier) replaceSlice(j *Job, pieces ...*wire.PartSlice) {
 	m := j.merge
-	pack, drafts := m.packOf(j), c.drafts(m)
-	c.endJob(j)
+	pack, drafts := m.packOf(j), ap.drafts(m)
+	ap.endJob(j)
 	pack.Jobs--
 	var jobs []*Job
 	for _, s := range pieces {
-		if piece := c.addSlice(m, pack, s, drafts); piece != nil {
+		if piece := ap.addSlice(m, pack, s, drafts); piece != nil {
 			jobs = append(jobs, piece)
 		}
 	}
 	for _, piece := range jobs {
-		c.wait(piece)
+		ap.jobs.wait(piece)
 	}
 }
 
 // commitDivision judges the result of a job that looked for dividing keys.
-func (c *Catalog) commitDivision(j *Job, req *wire.Result) *wire.Outcome {
+func (ap *applier) commitDivision(j *Job, req *wire.Result) *wire.Outcome {
 	whole, found := j.Slice(), req.Rare.GetSlice()
 	keys := found.GetDividingKeys()
 	switch {
@@ -172,36 +172,36 @@ func (c *Catalog) commitDivision(j *Job, req *wire.Result) *wire.Outcome {
 	for _, s := range piecesOf(whole.GetSlice(), keys) {
 		pieces = append(pieces, &wire.PartSlice{Slice: s, Bytes: whole.GetBytes() / uint64(len(keys)+1), Narrowings: whole.GetNarrowings(), Undividable: len(keys) == 0})
 	}
-	c.acceptAttempt(j)
-	c.replaceSlice(j, pieces...)
+	ap.leases.acceptAttempt(j)
+	ap.replaceSlice(j, pieces...)
 	return nil
 }
 
 // narrowSlice replaces a slice that is too large by a job that divides it. The pack's other slices go on.
-func (c *Catalog) narrowSlice(j *Job, into uint32) *wire.Outcome {
+func (ap *applier) narrowSlice(j *Job, into uint32) *wire.Outcome {
 	s := piecesOf(j.Slice().GetSlice(), nil)[0]
 	s.DivideInto = min(into, rules.MaxDividedInto)
-	c.replaceSlice(j, &wire.PartSlice{Slice: s, Bytes: j.Slice().GetBytes(), Narrowings: j.Slice().GetNarrowings() + 1})
+	ap.replaceSlice(j, &wire.PartSlice{Slice: s, Bytes: j.Slice().GetBytes(), Narrowings: j.Slice().GetNarrowings() + 1})
 	return &wire.Outcome{}
 }
 
 // endPart ends a part that will not commit. A slice takes its whole pack with it, since that could never be swapped,
 // and the merge makes no more slices.
-func (c *Catalog) endPart(j *Job) {
+func (ap *applier) endPart(j *Job) {
 	m, pack := j.merge, j.merge.packOf(j)
 	if pack == nil {
-		c.endJob(j)
+		ap.endJob(j)
 		return
 	}
 	for _, other := range slices.Clone(m.jobs) {
 		if m.packOf(other) == pack {
-			c.closeAttempt(other)
-			c.endJob(other)
+			ap.closeAttempt(other)
+			ap.endJob(other)
 		}
 	}
 	m.forgetPack(pack)
 	m.saved.MaySlice = false
-	c.suspects.Insert(m.Table.state.TableID)
+	ap.tables.suspects.Insert(m.Table.state.TableID)
 }
 
 func (m *Merge) forgetPack(pack *wire.SlicedPack) {

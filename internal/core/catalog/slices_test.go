@@ -34,7 +34,7 @@ func slicedUpTo(t *testing.T, lines ...string) *backedUp {
 }
 
 func namesIn(c *Catalog) (names string) {
-	if t := c.Table("t"); t != nil {
+	if t := c.Reader().Table("t"); t != nil {
 		for run := range t.Runs {
 			for f := range run.EachFile() {
 				names += f.Name
@@ -45,13 +45,13 @@ func namesIn(c *Catalog) (names string) {
 }
 
 func isOrphan(c *Catalog, path string) bool {
-	return len(collect.NewSweep(c.Sweep([]TableID{64})).Orphans([]string{path})) > 0
+	return len(collect.NewSweep(c.Reader().Sweep([]TableID{64})).Orphans([]string{path})) > 0
 }
 
 func TestSlicesAreListedTogetherAndOutlastARestart(t *testing.T) {
 	t.Parallel()
 	c := reloaded(t, slicedUpTo(t, firstSlice).Catalog)
-	version := c.Table("t").state.Version
+	version := c.Reader().Table("t").state.Version
 	if names := namesIn(c); names != "ab" || isOrphan(c, stagedPath) || !isOrphan(slicedUpTo(t).Catalog, "tamp/00000001/64/1-stray") {
 		t.Fatalf("with one slice of two, the table has %q, and its output is an orphan: %t", names, isOrphan(c, stagedPath))
 	}
@@ -61,11 +61,11 @@ func TestSlicesAreListedTogetherAndOutlastARestart(t *testing.T) {
 	applyLines(t, c, secondGrant)
 	c = reloaded(t, c)
 	applyLines(t, c, secondSlice)
-	if c = reloaded(t, c); namesIn(c) != "xy" || c.Table("t").state.Version != version+1 || isOrphan(c, stagedPath) {
-		t.Fatalf("after the last slice, version %d has %q", c.Table("t").state.Version, namesIn(c))
+	if c = reloaded(t, c); namesIn(c) != "xy" || c.Reader().Table("t").state.Version != version+1 || isOrphan(c, stagedPath) {
+		t.Fatalf("after the last slice, version %d has %q", c.Reader().Table("t").state.Version, namesIn(c))
 	}
-	g := collect.OpenGarbage([]*table.GarbageFacts{c.garbageOf(c.Table("t"))})[0]
-	for record := range c.Table("t").state.Garbage.All {
+	g := collect.OpenGarbage([]*table.GarbageFacts{c.reader.garbageOf(c.Reader().Table("t"))})[0]
+	for record := range c.Reader().Table("t").state.Garbage.All {
 		if removal := g.Removal(1, record); len(removal.Paths) != 2 || len(removal.Outputs) != 2 {
 			t.Errorf("%v may go once %v are sound, which must be the outputs of both slices", removal.Paths, removal.Outputs)
 		}
@@ -105,7 +105,7 @@ func TestSlicesThatDoNotAddUpAreNotListed(t *testing.T) {
 		c := slicedUpTo(t, firstSlice, secondGrant).Catalog
 		verdict := applyLines(t, c, second).GetVerdict()
 		c = reloaded(t, c)
-		if m := c.Merges()[0]; !strings.Contains(verdict.GetReason(), "do not add up") || namesIn(c) != "ab" || !isOrphan(c, stagedPath) || !m.BetweenRounds() || m.State().GetMaySlice() {
+		if m := c.Reader().Merges()[0]; !strings.Contains(verdict.GetReason(), "do not add up") || namesIn(c) != "ab" || !isOrphan(c, stagedPath) || !m.BetweenRounds() || m.State().GetMaySlice() {
 			t.Errorf("%s got %v, and leaves %q and the merge %v", second, verdict, namesIn(c), m.State())
 		}
 	}
@@ -141,7 +141,7 @@ func TestEveryDoorThatEndsAnAttemptDiscardsTheStagedSlices(t *testing.T) {
 		"quarantine":      {handBack(`narrow {job: 3 quarantine: 1}`), "ab"},
 		"split":           {handBack(`narrow {job: 3}`), "ab"},
 		"cuts instead":    {handBack(`narrow {job: 3 part_bytes: 10}`), "ab"},
-		"move":            {func(_ *testing.T, c *backedUp) { c.leaveStore(c.Settings().GetStore()) }, "ab"},
+		"move":            {func(_ *testing.T, c *backedUp) { c.applier.leaveStore(c.Reader().Settings().GetStore()) }, "ab"},
 		"replacement": {lines(`begin_ingest {table: "t"}`,
 			`commit {#4 runs {file(4, n, 8, a, z)} replace {table_id: 64 incarnation: 1 version: 1 cells {} read {written: 1}}}`), "n"},
 		"rebuild": {lines(`begin_ingest {table: "t"}`,
@@ -150,8 +150,8 @@ func TestEveryDoorThatEndsAnAttemptDiscardsTheStagedSlices(t *testing.T) {
 		c := slicedUpTo(t, firstSlice, secondGrant)
 		door.open(t, c)
 		verdict := applyLines(t, c.Catalog, secondSlice).GetVerdict()
-		if loaded := reloaded(t, c.Catalog); namesIn(loaded) != door.left || loaded.openTokens().Has(2) {
-			t.Errorf("%s: the last slice got %v, and the table has %q. The first is still staged: %t", name, verdict, namesIn(loaded), loaded.openTokens().Has(2))
+		if loaded := reloaded(t, c.Catalog); namesIn(loaded) != door.left || loaded.state.openTokens().Has(2) {
+			t.Errorf("%s: the last slice got %v, and the table has %q. The first is still staged: %t", name, verdict, namesIn(loaded), loaded.state.openTokens().Has(2))
 		}
 	}
 }
@@ -169,9 +169,9 @@ func TestStagedSlicesOutlastWhatARunningAttemptDoes(t *testing.T) {
 			t.Errorf("after %s, the table has %q", line, namesIn(c))
 		}
 		// A deletion that began meanwhile must still find its rows in the outputs.
-		for run := range c.Table("t").Runs {
+		for run := range c.Reader().Table("t").Runs {
 			for f := range run.EachFile() {
-				if wanted := c.Table("t").state.WantedBy(run.Cell, 1)(run.Position, f); wanted != strings.HasPrefix(line, "delete_rows") {
+				if wanted := c.Reader().Table("t").state.WantedBy(run.Cell, 1)(run.Position, f); wanted != strings.HasPrefix(line, "delete_rows") {
 					t.Errorf("after %s, a deletion wants %s: %t", line, f.Name, wanted)
 				}
 			}
@@ -183,13 +183,13 @@ func TestNoBackupOrCloneHasAStagedFile(t *testing.T) {
 	t.Parallel()
 	c := slicedUpTo(t, firstSlice)
 	c.do(c.backUp()...)
-	cloned, err := reloaded(t, c.Catalog).Clone(&tampv1.Genesis{Level: c.Level(), Incarnation: 7, Shards: 1, Settings: &tampv1.Settings{Root: "clone"}, ClonedFrom: &tampv1.Parent{Root: "tamp"}})
-	if err != nil || cloned.Table("t").Files() != 2 || len(cloned.Merges()) > 0 {
+	cloned, err := reloaded(t, c.Catalog).Offline().Clone(&tampv1.Genesis{Level: c.Reader().Level(), Incarnation: 7, Shards: 1, Settings: &tampv1.Settings{Root: "clone"}, ClonedFrom: &tampv1.Parent{Root: "tamp"}})
+	if err != nil || cloned.Reader().Table("t").Files() != 2 || len(cloned.Reader().Merges()) > 0 {
 		t.Fatal("a clone has other files than the inputs:", err)
 	}
 	applyLines(t, c.Catalog, secondGrant, secondSlice, `alter_table {table: "t" drop {}}`)
 	var kept string
-	for _, name := range c.Table("t").state.EachKeptFile {
+	for _, name := range c.Reader().Table("t").state.EachKeptFile {
 		kept += name
 	}
 	if kept != "ab" {
@@ -231,7 +231,7 @@ func TestOnlyAWorkerThatDeclaresSlicesGetsOne(t *testing.T) {
 
 // sliceCommand returns a command about slices, or nil for one of another kind.
 func (s *scrambler) sliceCommand(t *Table) *wire.Command {
-	job := pickOne(s, s.c.allJobs())
+	job := pickOne(s, s.c.state.allJobs())
 	switch n := s.IntN(30); {
 	case n < 3 && t.Files() > 0:
 		part := &wire.Part{MaxKey: []byte{99}}
@@ -255,8 +255,8 @@ func (s *scrambler) sliceCommand(t *Table) *wire.Command {
 
 // resultOfSlice takes all of a file's rows to have its first key. At times it misses those of a shared file.
 func (s *scrambler) resultOfSlice(j *Job) *wire.Command {
-	req, keys := &tampv1.CommitRequest{Token: &tampv1.Token{Incarnation: s.c.Incarnation(), Counter: j.lease.counter}}, j.Slice().GetSlice()
-	out := &tampv1.File{Path: j.Table.state.Path(Origin{Incarnation: s.c.Incarnation(), Counter: j.lease.counter}, "out"), Bytes: 100, Tombstones: new(uint64)}
+	req, keys := &tampv1.CommitRequest{Token: &tampv1.Token{Incarnation: s.c.Reader().Incarnation(), Counter: j.lease.counter}}, j.Slice().GetSlice()
+	out := &tampv1.File{Path: j.Table.state.Path(Origin{Incarnation: s.c.Reader().Incarnation(), Counter: j.lease.counter}, "out"), Bytes: 100, Tombstones: new(uint64)}
 	for _, run := range Unpack(j.inputs, "tamp", j.Table.ID()) {
 		for _, f := range run.GetFiles() {
 			share := &tampv1.Share{}
@@ -282,7 +282,7 @@ func TestAnyLogWithSlicesAppliesAlikeOnEveryReplica(t *testing.T) {
 	for seed := range uint64(20) {
 		s := &scrambler{Rand: rand.New(rand.NewPCG(seed, 1)), c: New(0, 1, nil), slices: true}
 		s.applyBesideAFollower(t, seed)
-		for table := range s.c.TablesAfter(0) {
+		for table := range s.c.Reader().TablesAfter(0) {
 			for record := range table.state.Garbage.All {
 				swaps += min(1, len(record.By.Also))
 			}
@@ -298,9 +298,9 @@ func TestAStagedFileIsNeverCalledUnknown(t *testing.T) {
 	t.Parallel()
 	const running, stray = "tamp/00000001/64/3-y", "tamp/00000001/64/1-stray"
 	c := slicedUpTo(t, firstSlice, secondGrant)
-	c.spareUploads()
+	c.state.history.spareUploads()
 	for uncommitted, want := range map[bool][]string{false: {stray}, true: {running, stray}} {
-		if unknown := c.Unknown(64, []string{stagedPath, running, stray}, uncommitted)(); !slices.Equal(unknown, want) {
+		if unknown := c.Reader().Unknown(64, []string{stagedPath, running, stray}, uncommitted)(); !slices.Equal(unknown, want) {
 			t.Errorf("with uncommitted uploads (%t), %v are unknown", uncommitted, unknown)
 		}
 	}
@@ -309,14 +309,14 @@ func TestAStagedFileIsNeverCalledUnknown(t *testing.T) {
 func TestTheLastSliceLooksForTheStagedFilesAndItsMergeEndsIfOneIsLost(t *testing.T) {
 	t.Parallel()
 	c := slicedUpTo(t, firstSlice).Catalog
-	listed, _ := c.Jobs(c.Table("t"), &tampv1.ListJobsRequest{Staged: true}, 10)
+	listed, _ := c.Reader().Jobs(c.Reader().Table("t"), &tampv1.ListJobsRequest{Staged: true}, 10)
 	for _, job := range []*tampv1.Job{slices.Collect(listed)[0].GetJob(), applyLines(t, c, secondGrant).GetLease().GetJob()} {
 		if staged := job.GetSlice().GetStaged(); len(staged) != 1 || staged[0].GetPath() != stagedPath {
 			t.Errorf("the job has the staged files %v", staged)
 		}
 	}
 	applyLines(t, c, `release {#3 cause: RELEASE_CAUSE_BAD_INPUT bad_path: "`+stagedPath+`"}`)
-	if c = reloaded(t, c); namesIn(c) != "ab" || len(c.Merges()) > 0 || !isOrphan(c, stagedPath) {
-		t.Errorf("the table has %q, and %d merges", namesIn(c), len(c.Merges()))
+	if c = reloaded(t, c); namesIn(c) != "ab" || len(c.Reader().Merges()) > 0 || !isOrphan(c, stagedPath) {
+		t.Errorf("the table has %q, and %d merges", namesIn(c), len(c.Reader().Merges()))
 	}
 }

@@ -41,63 +41,63 @@ const tablesPerStep = 512
 
 // Prepare does a step of Freeze's work ahead of it, and reports whether none is left. Each call also
 // covers the tables that changed since the last, so it gets there however fast they change.
-func (c *Catalog) Prepare() (done bool) {
-	c.staleGoal = max(0, min(cmp.Or(c.staleGoal, len(c.stale)), len(c.stale))-tablesPerStep)
-	c.makeImages(len(c.stale) - c.staleGoal)
-	return c.staleGoal == 0
+func (st *Storage) Prepare() (done bool) {
+	st.tables.staleGoal = max(0, min(cmp.Or(st.tables.staleGoal, len(st.tables.stale)), len(st.tables.stale))-tablesPerStep)
+	st.tables.makeImages(len(st.tables.stale) - st.tables.staleGoal)
+	return st.tables.staleGoal == 0
 }
 
 // makeImages takes the tables that changed first.
-func (c *Catalog) makeImages(n int) {
-	for _, t := range c.stale[:n] {
+func (ts *tableSet) makeImages(n int) {
+	for _, t := range ts.stale[:n] {
 		t.stale = false
-		if c.tables.Get(t.state.TableID) == t {
-			c.images.Set(t.state.TableID, t.Image())
+		if ts.awake.Get(t.state.TableID) == t {
+			ts.images.Set(t.state.TableID, t.Image())
 		}
 	}
-	clear(c.stale[:n])
-	c.stale = c.stale[n:]
+	clear(ts.stale[:n])
+	ts.stale = ts.stale[n:]
 }
 
 // Freeze returns the state as it is now. It visits only the tables that changed since the last
 // call, and copies none of their files. Equal states write equal bytes.
-func (c *Catalog) Freeze() io.WriterTo { return c.freeze() }
+func (st *Storage) Freeze() io.WriterTo { return st.freeze() }
 
-func (c *Catalog) freeze() *frozen {
-	c.makeImages(len(c.stale))
-	c.staleGoal = 0
-	f := &frozen{images: c.images.Copy(), ledger: c.ledger.frozen(), parts: c.saveParts(), pieces: c.pieces}
-	f.shelves, f.common, f.view = c.shelves.frozen(), c.common(), c.pager.View()
-	for _, j := range c.waiting {
+func (st *Storage) freeze() *frozen {
+	st.tables.makeImages(len(st.tables.stale))
+	st.tables.staleGoal = 0
+	f := &frozen{images: st.tables.images.Copy(), ledger: st.tables.ledger.frozen(), parts: st.saveParts(), pieces: st.history.pieces}
+	f.shelves, f.common, f.view = st.tables.shelves.frozen(), st.tables.common(), st.pager.View()
+	for _, j := range st.jobs.waiting {
 		f.jobs = append(f.jobs, *j)
 	}
-	for l := range c.leases.all {
+	for l := range st.leases.open.all {
 		if l.job != nil {
 			f.jobs = append(f.jobs, *l.job)
 		}
 		f.leases = append(f.leases, l.save(&wire.SavedLease{}))
 	}
-	c.verdicts.epoch++
-	for _, p := range c.verdicts.pages.All {
+	st.leases.verdicts.epoch++
+	for _, p := range st.leases.verdicts.pages.All {
 		f.pages = append(f.pages, *p)
 	}
-	f.header = c.header()
+	f.header = st.header()
 	f.header.Jobs = uint64(len(f.jobs))
 	return f
 }
 
 // header leaves out the number of jobs.
-func (c *Catalog) header() *wire.CatalogHeader {
+func (st *Storage) header() *wire.CatalogHeader {
 	return &wire.CatalogHeader{
-		Level: c.cluster.Level, Shard: c.shard, Incarnations: c.incarnations, Settings: c.cluster.Settings, Credentials: c.credentials.List,
-		Builds: c.builds.names, AgeMs: c.ageMs, Merges: c.saveMerges(), Starts: c.starts,
-		TimeMs: c.timeMs, LastRemovalMs: c.lastRemovalMs, LastJob: uint64(c.lastJob), LastCounter: c.lastCounter, Totals: table.CloneMessage(c.totals),
-		Blocks: c.blocks.save(), Epoch: c.epoch, Divergence: c.divergence,
-		ClusterVersion: c.cluster.Version, LastTable: c.lastTable, ForgottenTable: uint64(c.forgottenTable),
-		Tables: uint64(c.tables.Len()) + c.sleepers.tables, Leases: uint64(c.OpenLeases()), VerdictPages: uint64(c.verdicts.pages.Len()),
-		LedgerPages: c.ledger.pages(),
-		Backups:     c.backups.Backups,
-		Chain:       c.chain.Chain,
+		Level: st.cluster.Level, Shard: st.shard, Incarnations: st.incarnations, Settings: st.cluster.Settings, Credentials: st.credentials.List,
+		Builds: st.builds.names, AgeMs: st.ageMs, Merges: st.saveMerges(), Starts: st.history.starts,
+		TimeMs: st.timeMs, LastRemovalMs: st.lastRemovalMs, LastJob: uint64(st.jobs.lastJob), LastCounter: st.lastCounter, Totals: table.CloneMessage(st.totals),
+		Blocks: st.leases.blocks.save(), Epoch: st.leases.cacheVersion, Divergence: st.divergence,
+		ClusterVersion: st.cluster.Version, LastTable: st.lastTable, ForgottenTable: uint64(st.tables.forgottenTable),
+		Tables: uint64(st.tables.awake.Len()) + st.tables.sleepers.tables, Leases: uint64(st.leases.OpenLeases()), VerdictPages: uint64(st.leases.verdicts.pages.Len()),
+		LedgerPages: st.tables.ledger.pages(),
+		Backups:     st.holds.backups.Backups,
+		Chain:       st.history.chain.Chain,
 	}
 }
 
@@ -178,7 +178,7 @@ func (w *snapshotWriter) message(m interface{ MarshalVT() ([]byte, error) }) {
 }
 
 // Images returns every table as it is now, dropped ones too, by rising id. Any goroutine may range over it, and more than once.
-func (c *Catalog) Images() iter.Seq[*table.Image] { return c.freeze().tables }
+func (rd *Reader) Images() iter.Seq[*table.Image] { return rd.storage.freeze().tables }
 
 func (f *frozen) tables(yield func(*table.Image) bool) {
 	for id := range idsAfter(0, f.images, f.shelves, (*shelf).all) {

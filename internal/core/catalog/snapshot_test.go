@@ -13,7 +13,7 @@ import (
 // churn ingests two runs and merges them, n times. It leaves the last job running.
 func churn(t testing.TB, c *Catalog, n int) {
 	one := func(cmd *wire.Command) *wire.Outcome {
-		o := c.Apply(&wire.Entry{TimeMs: c.timeMs + 1000, Commands: []*wire.Command{cmd}})[0]
+		o := c.Apply(&wire.Entry{TimeMs: c.state.timeMs + 1000, Commands: []*wire.Command{cmd}})[0]
 		if o.GetRefusal() != nil || o.GetVerdict().GetKind() == tampv1.VerdictKind_VERDICT_KIND_INVALID {
 			t.Fatal(o)
 		}
@@ -30,7 +30,7 @@ func churn(t testing.TB, c *Catalog, n int) {
 	spec := &tampv1.TableSpec{Name: "t", Format: "f"}
 	one(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: spec}}})
 	for i := range n {
-		table := c.Table("t")
+		table := c.Reader().Table("t")
 		window, first := int64(table.state.LastPosition), table.state.LastPosition+1
 		commit(one(&wire.Command{Op: &wire.Command_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: "t"}}}), window, 1, "a", "b")
 		grant := &wire.Grant{Table: uint64(table.ID()), Window: window, Positions: []uint64{uint64(first), uint64(first + 1)}, Call: uint64(first), Build: []string{"", "v1", "v2"}[i%3]}
@@ -43,30 +43,30 @@ func churn(t testing.TB, c *Catalog, n int) {
 func TestFrozenStateIgnoresLaterChanges(t *testing.T) {
 	c := New(0, 1, nil)
 	churn(t, c, 3000)
-	want, frozen := snapshotOf(t, c), c.Freeze()
+	want, frozen := snapshotOf(t, c), c.Storage().Freeze()
 	churn(t, c, 3000)
 	c.Apply(&wire.Entry{Commands: []*wire.Command{{Op: &wire.Command_Collected{Collected: collectedThrough(c, 4000)}}}})
 	var got bytes.Buffer
 	if _, err := frozen.WriteTo(&got); err != nil || !bytes.Equal(got.Bytes(), want) {
 		t.Fatalf("the frozen state changed (%v)", err)
 	}
-	if left := reloaded(t, c).GarbageFiles(); left != 2*(5998-4000) {
+	if left := reloaded(t, c).Reader().GarbageFiles(); left != 2*(5998-4000) {
 		t.Fatalf("%d garbage files are left", left)
 	}
 }
 
 func collectedThrough(c *Catalog, n uint64) *wire.Collected {
-	return &wire.Collected{Table: uint64(c.Table("t").ID()), Through: n, Incarnation: c.Incarnation()}
+	return &wire.Collected{Table: uint64(c.Reader().Table("t").ID()), Through: n, Incarnation: c.Reader().Incarnation()}
 }
 
 func TestVerdictsAreKeptForTheirTimeAndThenForgotten(t *testing.T) {
 	c := New(0, 1, nil)
 	churn(t, c, 2000) // A token closes every 2 s.
-	if oldest := c.lastCounter - 300; c.verdicts.lookUp(oldest).end() != endCommitted {
+	if oldest := c.state.lastCounter - 300; c.state.leases.verdicts.lookUp(oldest).end() != endCommitted {
 		t.Fatal("a verdict of ten minutes ago is forgotten")
 	}
-	if c.verdicts.lookUp(1).end() != endUnknown || c.verdicts.pages.Len() > 2 {
-		t.Fatalf("%d pages are kept", c.verdicts.pages.Len())
+	if c.state.leases.verdicts.lookUp(1).end() != endUnknown || c.state.leases.verdicts.pages.Len() > 2 {
+		t.Fatalf("%d pages are kept", c.state.leases.verdicts.pages.Len())
 	}
 }
 

@@ -27,51 +27,51 @@ import (
 // soon reads all of that file, and can tell whether the file or the worker was at fault.
 
 // commitSlice is the rest of commitAttempt for a slice. It is given what the whole inputs, and the outputs, hold.
-func (c *Catalog) commitSlice(l *lease, req *wire.Result, in, out contents, from Origin) *wire.Outcome {
+func (ap *applier) commitSlice(l *lease, req *wire.Result, in, out contents, from Origin) *wire.Outcome {
 	j := l.job
 	if j.Divides() {
-		return c.commitDivision(j, req)
+		return ap.commitDivision(j, req)
 	}
 	if fault := judgeSlice(j, req, in, &out); fault != nil {
 		return fault
 	}
-	if c.Fenced() {
-		return c.endLate(l, fencedReason) // Even a result with no outputs may list those of other slices.
+	if ap.Fenced() {
+		return ap.endLate(l, fencedReason) // Even a result with no outputs may list those of other slices.
 	}
 	m, pack := j.merge, j.merge.packOf(j)
 	staged := &wire.StagedSlice{Counter: from.Counter, Build: j.build}
-	if files := c.outputsOf(j, req, &in, from); len(files) > 0 {
+	if files := ap.outputsOf(j, req, &in, from); len(files) > 0 {
 		staged.Outputs = runstore.AppendPartial(nil, Place{}, files)
 	}
 	if pack.Staged, pack.Drops = append(pack.Staged, staged), addDrops(pack.GetDrops(), req.Drops); stagedBytes(pack) > maxRunPackedBytes {
-		return c.refuseSwap(l, tooManyStaged)
+		return ap.refuseSwap(l, tooManyStaged)
 	}
 	if pack.GetJobs() > 1 {
-		c.acceptAttempt(j)
-		c.endJob(j)
+		ap.leases.acceptAttempt(j)
+		ap.endJob(j)
 		pack.Jobs--
 		return nil
 	}
 
-	whole := m.newPart(0, wholeOf(pack), c.drafts(m))
-	leaving, files, sum := c.leavingRuns.read(whole.inputs, c.backups.InForce(), whole), stagedFiles(pack), sumStaged(pack)
-	if slices.ContainsFunc(pack.GetStaged(), func(s *wire.StagedSlice) bool { return Blocked(c.Settings(), s.GetBuild()) }) {
-		c.giveUp(m)
+	whole := m.newPart(0, wholeOf(pack), ap.drafts(m))
+	leaving, files, sum := ap.leavingRuns.read(whole.inputs, ap.holds.backups.InForce(), whole), stagedFiles(pack), sumStaged(pack)
+	if slices.ContainsFunc(pack.GetStaged(), func(s *wire.StagedSlice) bool { return Blocked(ap.Settings(), s.GetBuild()) }) {
+		ap.giveUp(m)
 		return verdictOutcome(tampv1.VerdictKind_VERDICT_KIND_LATE, 0, "an operator has blocked the build that merged another slice of these files")
 	}
 	if len(files) > maxRunFiles {
-		return c.refuseSwap(l, tooManyStaged)
+		return ap.refuseSwap(l, tooManyStaged)
 	}
 	if fault := checkConservation(whole, &leaving.contents, &sum, dropsOf(pack.GetDrops())); fault != nil {
-		return c.refuseSwap(l, "the slices of these files are discarded, since together they fail a check: "+fault.GetVerdict().GetReason())
+		return ap.refuseSwap(l, "the slices of these files are discarded, since together they fail a check: "+fault.GetVerdict().GetReason())
 	}
-	c.acceptAttempt(j)
-	c.endJob(j)
+	ap.leases.acceptAttempt(j)
+	ap.endJob(j)
 	m.forgetPack(pack)
 	t, backlog, output := j.Table, j.Table.Backlog(), whole.output(len(files))
-	c.discardMerged(t, leaving, files, makingOf(whole, dropsOf(pack.GetDrops())), successorOf(pack, from, output))
-	c.commitPart(whole, output, files)
-	c.countMerged(t, backlog, &leaving.contents, &sum)
+	ap.discardMerged(t, leaving, files, makingOf(whole, dropsOf(pack.GetDrops())), successorOf(pack, from, output))
+	ap.commitPart(whole, output, files)
+	ap.countMerged(t, backlog, &leaving.contents, &sum)
 	return nil
 }
 
@@ -125,10 +125,10 @@ func (sum *contents) takeShare(f *File, share *tampv1.Share) *wire.Outcome {
 }
 
 // refuseSwap discards the pack of a lease's slice, and leaves its files to the merge's next round.
-func (c *Catalog) refuseSwap(l *lease, reason string) *wire.Outcome {
+func (ap *applier) refuseSwap(l *lease, reason string) *wire.Outcome {
 	m := l.job.merge
-	c.endPart(l.job)
-	c.planAgain(m)
+	ap.endPart(l.job)
+	ap.planAgain(m)
 	return verdictOutcome(tampv1.VerdictKind_VERDICT_KIND_LATE, 0, reason)
 }
 
@@ -193,8 +193,8 @@ func (m *Merge) hasStaged() bool {
 }
 
 // stagedTokens yields the counter of each slice that waits for its swap.
-func (c *Catalog) stagedTokens(yield func(uint64) bool) {
-	for _, m := range c.Merges() {
+func (jb *jobBoard) stagedTokens(yield func(uint64) bool) {
+	for _, m := range jb.Merges() {
 		for _, pack := range m.saved.GetSliced() {
 			for _, s := range pack.GetStaged() {
 				if !yield(s.GetCounter()) {
@@ -206,10 +206,10 @@ func (c *Catalog) stagedTokens(yield func(uint64) bool) {
 }
 
 // discardStaged gives up those of some merges that have staged slices. Call it wherever their running attempts must end.
-func (c *Catalog) discardStaged(merges []*Merge) {
+func (ap *applier) discardStaged(merges []*Merge) {
 	for _, m := range slices.Clone(merges) {
 		if m.hasStaged() {
-			c.giveUp(m)
+			ap.giveUp(m)
 		}
 	}
 }

@@ -21,19 +21,19 @@ const (
 
 func init() {
 	register[*wire.Command_SubmitJob]((*wire.Command).GetSubmitJob, command[*tampv1.SubmitJobRequest]{
-		gate:  (*Catalog).RefuseWrite,
+		gate:  (*shardState).RefuseWrite,
 		check: rules.CheckSubmission, table: (*tampv1.SubmitJobRequest).GetTable,
-		needs: (*Catalog).needsOfSubmission, work: workOnJobs[*tampv1.SubmitJobRequest], apply: (*Catalog).submitJob,
+		needs: (*lookahead).needsOfSubmission, work: workOnJobs[*tampv1.SubmitJobRequest], apply: (*applier).submitJob,
 	})
 }
 
-func (c *Catalog) submitJob(req *tampv1.SubmitJobRequest) *wire.Outcome {
+func (ap *applier) submitJob(req *tampv1.SubmitJobRequest) *wire.Outcome {
 	const conflict = tampv1.RefusalCode_REFUSAL_CODE_CONFLICT
-	t := c.Table(req.GetTable())
+	t := ap.tables.Table(req.GetTable())
 	if t == nil {
 		return noTable(req.GetTable())
 	}
-	if !t.state.Spec.GetPolicy().GetOwnPlanner() && (!t.state.TakesRewrites(c.Level()) || len(req.GetInputs()) > 1) {
+	if !t.state.Spec.GetPolicy().GetOwnPlanner() && (!t.state.TakesRewrites(ap.Level()) || len(req.GetInputs()) > 1) {
 		return wire.Refuse(conflict, "Tamp plans the jobs of table %q: set own_planner in its policy first", req.GetTable())
 	}
 	var (
@@ -44,11 +44,11 @@ func (c *Catalog) submitJob(req *tampv1.SubmitJobRequest) *wire.Outcome {
 	for _, input := range req.GetInputs() {
 		// A job's output takes the position of an input, so a position alone does not name a run.
 		at, path := Place{Cell: rules.CellOf(input), Position: Position(input.GetPosition())}.Span(), input.GetFiles()[0].GetPath()
-		c.runs = t.state.RunList.Around(at, 0, c.runs)
-		if len(c.runs) == 0 || !t.state.Holds(&c.runs[0], path) {
+		ap.runs = t.state.RunList.Around(at, 0, ap.runs)
+		if len(ap.runs) == 0 || !t.state.Holds(&ap.runs[0], path) {
 			return wire.Refuse(conflict, "the run of %q is not live at position %d: list the table again. If this is a retry, the job may be done", path, at.First)
 		}
-		positions, size = append(positions, at.First), size+len(c.runs[0].Record)
+		positions, size = append(positions, at.First), size+len(ap.runs[0].Record)
 		if holder == nil && t.reserved.Has(at.First) {
 			i := slices.IndexFunc(t.jobList, func(j *Job) bool { return j.merge == nil && slices.Contains(j.positions, at.First) })
 			if i < 0 {
@@ -64,9 +64,9 @@ func (c *Catalog) submitJob(req *tampv1.SubmitJobRequest) *wire.Outcome {
 		return wire.Refuse(conflict, "job %d holds some of these runs: wait for it, or cancel it", holder.ID)
 	case size > rules.MaxJobPackedBytes:
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, "the inputs' metadata is %d bytes, and the limit is %d: give fewer files", size, rules.MaxJobPackedBytes)
-	case t.state.JobCount >= maxTableJobs || (len(c.waiting) >= maxWaitingJobs && t.state.JobCount >= reservedTableJobs):
+	case t.state.JobCount >= maxTableJobs || (len(ap.jobs.waiting) >= maxWaitingJobs && t.state.JobCount >= reservedTableJobs):
 		return wire.Throttle(submitRetryAfterMs, "table %q has %d jobs and %d wait in its shard, and the limits are %d and %d: add workers",
-			req.GetTable(), t.state.JobCount, len(c.waiting), maxTableJobs, maxWaitingJobs)
+			req.GetTable(), t.state.JobCount, len(ap.jobs.waiting), maxTableJobs, maxWaitingJobs)
 	}
 	cell := rules.CellOf(req.GetInputs()[0])
 	if !t.NewestWins() && t.mayReorder(cell, positions) {
@@ -75,11 +75,11 @@ func (c *Catalog) submitJob(req *tampv1.SubmitJobRequest) *wire.Outcome {
 	if t.Fenced(Span{Cell: cell, First: positions[0], Last: positions[len(positions)-1]}) {
 		return wire.Refuse(conflict, "the inputs have rows from both before and after a deletion that is still open: merge each side by itself, or wait for it")
 	}
-	j := c.reserve(t, c.lastJob+1, cell, positions)
+	j := ap.reserve(t, ap.jobs.lastJob+1, cell, positions)
 	if j == nil {
 		return wire.Refuse(conflict, "other runs lie between the inputs, and a newest-wins table merges only adjacent runs")
 	}
-	c.wait(j)
+	ap.jobs.wait(j)
 	return &wire.Outcome{Job: uint64(j.ID)}
 }
 

@@ -10,13 +10,13 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-func (c *Catalog) summaryOf(t *Table, req *wire.Result) table.IngestSummary {
+func (ap *applier) summaryOf(t *Table, req *wire.Result) table.IngestSummary {
 	s := summaryOfRuns(req)
-	if s.Has == table.SummaryCells|table.SummaryRuns && c.Level() >= wire.Level4 {
+	if s.Has == table.SummaryCells|table.SummaryRuns && ap.Level() >= wire.Level4 {
 		s.NeedsKeys = req.Runs != "" && t.state.Spec.GetFormat() != table.ParquetFormat
 		s.AddKeys(req)
 	}
-	if s.Has&table.SummaryColumnDigest != 0 && c.Level() >= wire.Level4 && mayHaveWidened(t.state.Spec) && !isConverted(req.Runs) {
+	if s.Has&table.SummaryColumnDigest != 0 && ap.Level() >= wire.Level4 && mayHaveWidened(t.state.Spec) && !isConverted(req.Runs) {
 		s.NeedsKeys = true
 		addBytesToSummary(&s, req.Runs)
 	}
@@ -47,8 +47,8 @@ func addBytesToSummary(s *table.IngestSummary, runs string) {
 }
 
 // keptHashOf returns the hash of an ingest's bytes, for a salvage to compare with a replay's.
-func (c *Catalog) keptHashOf(req *wire.Result) uint64 {
-	if c.Level() < wire.Level4 {
+func (hist *shardHistory) keptHashOf(req *wire.Result) uint64 {
+	if hist.Level() < wire.Level4 {
 		return 0
 	}
 	return req.InputsHash

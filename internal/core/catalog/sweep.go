@@ -19,44 +19,44 @@ import (
 // Package view/collect makes the judgment from these facts, off the shard's goroutine.
 
 // Sweep prepares to judge objects of some tables. It costs a visit to every open token.
-func (c *Catalog) Sweep(tables []TableID) *table.SweepFacts {
+func (rd *Reader) Sweep(tables []TableID) *table.SweepFacts {
 	s := &table.SweepFacts{
-		Root: c.Settings().GetRoot(), Incarnation: c.Incarnation(), Issued: c.sweptTokens(), Doubted: c.doubtedTokens(), LastTable: c.LastTable(),
-		Open: c.openTokens(), Images: map[TableID]*table.Image{}, Claims: map[TableID]*wire.OldClaim{},
+		Root: rd.Settings().GetRoot(), Incarnation: rd.Incarnation(), Issued: rd.history.sweptTokens(), Doubted: rd.history.doubtedTokens(), LastTable: rd.LastTable(),
+		Open: rd.openTokens(), Images: map[TableID]*table.Image{}, Claims: map[TableID]*wire.OldClaim{},
 	}
 	for _, id := range tables {
-		if image := c.imageOf(id); image != nil && !image.DeletingPaused() && !c.deletingStopped() {
-			s.Images[id], s.Claims[id] = image, c.oldClaimOn(id)
+		if image := rd.imageOf(id); image != nil && !image.DeletingPaused() && !rd.history.deletingStopped() {
+			s.Images[id], s.Claims[id] = image, rd.holds.oldClaimOn(id)
 		}
 	}
 	return s
 }
 
 // LastTable returns the id of the last table that the shard has made.
-func (c *Catalog) LastTable() TableID { return c.tableID(c.lastTable) }
+func (sh *shared) LastTable() TableID { return sh.tableID(sh.lastTable) }
 
 // TakeSuspects returns the tables in which a lease has closed without committing since the last
 // call. It is a hint for where to sweep first, and no part of the replicated state.
-func (c *Catalog) TakeSuspects() []TableID {
-	tables := c.suspects.Keys()
-	c.suspects.Clear()
+func (rd *Reader) TakeSuspects() []TableID {
+	tables := rd.tables.suspects.Keys()
+	rd.tables.suspects.Clear()
 	return tables
 }
 
 // Unknown returns the paths that a table neither uses nor will ever collect, and the uncommitted uploads too if it is asked.
 // The function may run on any goroutine.
-func (c *Catalog) Unknown(table TableID, paths []string, uncommitted bool) func() []string {
-	paths = c.withoutKnownPacks(paths)
-	image, root, incarnation, issued := c.imageOf(table), c.Settings().GetRoot(), c.Incarnation(), c.sweptTokens()
+func (rd *Reader) Unknown(table TableID, paths []string, uncommitted bool) func() []string {
+	paths = rd.withoutKnownPacks(paths)
+	image, root, incarnation, issued := rd.imageOf(table), rd.Settings().GetRoot(), rd.Incarnation(), rd.history.sweptTokens()
 	if image == nil {
 		return func() []string { return paths }
 	}
 	// A merge may outlast a cold start, and then list the files of a token from before it.
-	doubted, mayBeListed := c.doubtedTokens(), map[uint64]bool{}
-	for counter := range c.stagedTokens {
+	doubted, mayBeListed := rd.history.doubtedTokens(), map[uint64]bool{}
+	for counter := range rd.jobs.stagedTokens {
 		mayBeListed[counter] = true
 	}
-	for l := range c.leases.all {
+	for l := range rd.leases.open.all {
 		if l.job != nil && !uncommitted {
 			mayBeListed[l.counter] = true
 		}

@@ -35,7 +35,7 @@ type Table struct {
 	unsaved    bool         // It is in the catalog's unsaved list.
 	shelved    bool         // Its shelf has its header as it is.
 	asleep     bool         // It is not the catalog's own, and must not change.
-	seal       seal
+	checksum   checksum
 	state      table.State
 }
 
@@ -76,83 +76,83 @@ func (t *Table) Reserved(position Position) bool { return t.reserved.Has(positio
 // Info describes the table at once. While it has marks, the totals still count the runs under them: see Descriptions.
 func (t *Table) Info() *tampv1.Table { return t.state.StoredInfo() }
 
-func (c *Catalog) addTable(id TableID, spec *tampv1.TableSpec) *Table {
+func (ap *applier) addTable(id TableID, spec *tampv1.TableSpec) *Table {
 	t := &Table{}
-	t.state.Load(&wire.TableHeader{Id: uint64(id), Spec: spec, LowestWindow: math.MaxInt64}, c.common())
-	t.state.RunList = runstore.NewList(c.pager)
-	c.tables.Set(id, t)
-	c.tablesInOrder.Set(id, t)
-	c.touch(t)
-	c.changeLog.note(t, ChangedWholly)
+	t.state.Load(&wire.TableHeader{Id: uint64(id), Spec: spec, LowestWindow: math.MaxInt64}, ap.tables.common())
+	t.state.RunList = runstore.NewList(ap.pager)
+	ap.tables.awake.Set(id, t)
+	ap.tables.awakeInOrder.Set(id, t)
+	ap.touch(t)
+	ap.changeLog.note(t, ChangedWholly)
 	return t
 }
 
 // touch precedes every change to a table's state. All replicas must call it alike: see undo.go.
-func (c *Catalog) touch(t *Table) {
-	undoing.of(c).noteTable(t)
+func (ap *applier) touch(t *Table) {
+	undoing.of(ap.parts).noteTable(t)
 	t.used = true
-	c.changeLog.noteTouch(t)
-	c.digests.unseal(t)
+	ap.changeLog.noteTouch(t)
+	ap.digests.openChecksum(t)
 	if !t.undigested {
 		t.undigested = true
-		c.digests.changed = append(c.digests.changed, t)
+		ap.digests.changed = append(ap.digests.changed, t)
 	}
-	c.noteUnsaved(t)
+	ap.tables.noteUnsaved(t)
 }
 
 // noteUnsaved goes with every change to a table's stored header.
-func (c *Catalog) noteUnsaved(t *Table) {
+func (ts *tableSet) noteUnsaved(t *Table) {
 	if t.asleep {
 		panic("catalog: a table was changed without being woken")
 	}
-	if t.shelved = false; !t.unsaved && c.pager.HasDisk() {
+	if t.shelved = false; !t.unsaved && ts.pager.HasDisk() {
 		t.unsaved = true
-		c.unsaved = append(c.unsaved, t)
+		ts.unsaved = append(ts.unsaved, t)
 	}
-	c.dropImage(t)
+	ts.dropImage(t)
 }
 
-func (c *Catalog) dropImage(t *Table) {
+func (ts *tableSet) dropImage(t *Table) {
 	t.image = nil
 	if !t.stale {
 		t.stale = true
-		c.stale = append(c.stale, t)
-		c.images.Delete(t.state.TableID)
+		ts.stale = append(ts.stale, t)
+		ts.images.Delete(t.state.TableID)
 	}
 }
 
 // raiseVersion gives the table a new version, once for each share.
-func (c *Catalog) raiseVersion(t *Table) {
-	c.touch(t)
-	if t.changedIn != c.entries {
-		t.changedIn = c.entries
-		t.state.Version = max(t.state.Version, c.versionFloor()) + 1
+func (ap *applier) raiseVersion(t *Table) {
+	ap.touch(t)
+	if t.changedIn != ap.entries {
+		t.changedIn = ap.entries
+		t.state.Version = max(t.state.Version, ap.versionFloor()) + 1
 		t.history.wake()
-		c.changeLog.note(t, ChangedRuns)
+		ap.changeLog.note(t, ChangedRuns)
 	}
 }
 
-func (c *Catalog) setSize(t *Table, s table.Size, pairs int64) {
-	c.gauges.files += int64(s.Files - t.state.Size.Files)
-	c.gauges.pairs += pairs - t.state.Pairs
+func (ts *tableSet) setSize(t *Table, s table.Size, pairs int64) {
+	ts.gauges.files += int64(s.Files - t.state.Size.Files)
+	ts.gauges.pairs += pairs - t.state.Pairs
 	t.state.Size, t.state.Pairs = s, pairs
 }
 
 // replaceRuns is how live runs change, except in a drop: those in s go, and packed ones come. It returns the
 // new runs with up to one neighbour on each side, which last until it is next called.
-func (c *Catalog) replaceRuns(t *Table, s Span, packed []byte) []Run {
+func (ap *applier) replaceRuns(t *Table, s Span, packed []byte) []Run {
 	added := string(packed)
-	runs := c.accountFor(t, s, added)
+	runs := ap.accountFor(t, s, added)
 	t.state.RunList.Splice(s.FirstPlace(), s.LastPlace(), added)
 	return runs
 }
 
 // accountFor is replaceRuns for a caller that then changes the table's list itself.
-func (c *Catalog) accountFor(t *Table, s Span, added ...string) []Run {
-	c.runs = t.state.RunList.Around(s, 1, c.runs)
-	old := c.runs
-	c.raiseVersion(t)
-	c.noteChange(t, s)
+func (ap *applier) accountFor(t *Table, s Span, added ...string) []Run {
+	ap.runs = t.state.RunList.Around(s, 1, ap.runs)
+	old := ap.runs
+	ap.raiseVersion(t)
+	ap.noteChange(t, s)
 	first, end := 0, len(old)
 	if first < end && old[first].Position < s.First {
 		first++
@@ -160,7 +160,7 @@ func (c *Catalog) accountFor(t *Table, s Span, added ...string) []Run {
 	if first < end && old[end-1].Position > s.Last {
 		end--
 	}
-	runs := c.newRuns[:0]
+	runs := ap.newRuns[:0]
 	runs = append(runs, old[:first]...)
 	for _, rest := range added {
 		for rest != "" {
@@ -168,12 +168,12 @@ func (c *Catalog) accountFor(t *Table, s Span, added ...string) []Run {
 			rest = runs[len(runs)-1].Cut(rest)
 		}
 	}
-	undoing.of(c).noteSwap(t, old[first:end], runs[first:])
+	undoing.of(ap.parts).noteSwap(t, old[first:end], runs[first:])
 	runs = append(runs, old[end:]...)
 	sizeBefore, pairsBefore := t.state.MeasureRuns(old)
 	sizeAfter, pairsAfter := t.state.MeasureRuns(runs)
 	// The difference may wrap around, and the sum is right all the same.
-	c.setSize(t, t.state.Size.Minus(sizeBefore.Minus(sizeAfter)), t.state.Pairs-pairsBefore+pairsAfter)
-	c.newRuns = runs
+	ap.tables.setSize(t, t.state.Size.Minus(sizeBefore.Minus(sizeAfter)), t.state.Pairs-pairsBefore+pairsAfter)
+	ap.newRuns = runs
 	return runs
 }

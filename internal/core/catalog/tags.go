@@ -19,55 +19,55 @@ import (
 // A hold that is taken again keeps all that it kept before, so a later hold still names every live file that an earlier one does.
 
 // Backups returns the shard's tags. They never change.
-func (c *Catalog) Backups() *wire.Backups { return c.backups.Backups }
+func (hs *holdSet) Backups() *wire.Backups { return hs.backups.Backups }
 
 // HasFiles reports whether any table has a live file.
-func (c *Catalog) HasFiles() bool { return c.gauges.files > 0 }
+func (sh *shared) HasFiles() bool { return sh.gauges.files > 0 }
 
 // addHold follows a change.
-func (c *Catalog) addHold(h *wire.BackupHold) {
-	b := c.backups.Backups
+func (hs *holdSet) addHold(h *wire.BackupHold) {
+	b := hs.backups.Backups
 	b.Last = max(b.Last+1, h.Id)
 	h.Number, b.Holds, b.WaitingFrom = b.Last, append(b.Holds, h), cmp.Or(b.WaitingFrom, b.Last)
 }
 
 // takeHolds follows a change. It makes the holds from a number on, and all that wait, keep the live files.
-func (c *Catalog) takeHolds(from uint64) {
-	b, open := c.backups.Backups, c.openTokens()
+func (ap *applier) takeHolds(from uint64) {
+	b, open := ap.holds.backups.Backups, ap.openTokens()
 	first, _ := table.FindHold(b.Holds, min(from, cmp.Or(b.WaitingFrom, from)))
 	for _, h := range b.Holds[first:] {
-		h.LastCounter, h.Open, h.Unspent = c.lastCounter, open.Leases, open.Unspent
+		h.LastCounter, h.Open, h.Unspent = ap.lastCounter, open.Leases, open.Unspent
 	}
 	b.WaitingFrom = 0
 }
 
 // endHolds follows a change.
-func (c *Catalog) endHolds(ends func(*wire.BackupHold) bool) {
-	b, before := c.backups.Backups, len(c.backups.Holds)
+func (ap *applier) endHolds(ends func(*wire.BackupHold) bool) {
+	b, before := ap.holds.backups.Backups, len(ap.holds.backups.Holds)
 	b.Holds = slices.DeleteFunc(b.Holds, func(h *wire.BackupHold) bool {
 		ended := ends(h)
 		if ended {
 			b.HighestEnded = max(b.HighestEnded, h.Number)
-			c.forgetSilences(h.Number)
+			ap.history.forgetSilences(h.Number)
 		}
 		return ended
 	})
-	undoing.of(c).forget(b.Holds)
-	if len(b.Holds) < before && c.gauges.kept > 0 {
-		b.ReleaseFrom, b.ReleaseLeft, c.backups.PassMovedIn = uint64(c.tableID(1)), 0, c.entries
+	undoing.of(ap.parts).forget(b.Holds)
+	if len(b.Holds) < before && ap.gauges.kept > 0 {
+		b.ReleaseFrom, b.ReleaseLeft, ap.holds.backups.PassMovedIn = uint64(ap.tableID(1)), 0, ap.entries
 	}
 }
 
 // tagBackup follows a change, and gives the shard its tag of a backup. For an epoch's, that is the one that it took then, if it did.
-func (c *Catalog) tagBackup(of *wire.BackupHold) *wire.BackupHold {
-	h := UnregisteredTag(c.backups.Backups)
+func (ap *applier) tagBackup(of *wire.BackupHold) *wire.BackupHold {
+	h := UnregisteredTag(ap.holds.backups.Backups)
 	if h == nil || !of.Epoch {
 		h = &wire.BackupHold{Id: of.Id}
-		c.addHold(h)
+		ap.holds.addHold(h)
 	}
 	h.Cluster, h.Id, h.Request, h.Epoch = of.Cluster, of.Id, of.Request, of.Epoch
 	if !h.Settled {
-		c.wantLink()
+		ap.history.wantLink()
 	}
 	return h
 }
@@ -80,43 +80,43 @@ func UnregisteredTag(b *wire.Backups) *wire.BackupHold {
 	return nil
 }
 
-func (c *Catalog) tagsAtEpoch() {
+func (ap *applier) tagsAtEpoch() {
 	switch {
-	case c.backups.HeadTagged:
-		c.backups.Change().HeadTagged = false
-	case c.HasStore() && c.HasFiles():
-		c.tagEpoch()
+	case ap.holds.backups.HeadTagged:
+		ap.holds.backups.Change().HeadTagged = false
+	case ap.HasStore() && ap.HasFiles():
+		ap.tagEpoch()
 	}
 }
 
 // tagEpoch takes a tag of the present state, which no link has.
-func (c *Catalog) tagEpoch() {
-	b := c.backups.Change()
-	c.addHold(&wire.BackupHold{Epoch: true, At: &wire.TagLink{Number: b.Last + 1}})
-	c.takeHolds(b.Last)
-	undoing.of(c).begin(b.Last, c.tableID(c.lastTable))
+func (ap *applier) tagEpoch() {
+	b := ap.holds.backups.Change()
+	ap.holds.addHold(&wire.BackupHold{Epoch: true, At: &wire.TagLink{Number: b.Last + 1}})
+	ap.takeHolds(b.Last)
+	undoing.of(ap.parts).begin(b.Last, ap.tableID(ap.lastTable))
 }
 
 // TagHead is for a takeover that has loaded the head of a chain. It makes this state the shard's part of its next so many
 // backups of epochs. The head is "" if the store in which the shard goes on lacks it.
 //
 // Any other backup that is running fails, since a shard that took its part now could lack what that was asked to include.
-func (c *Catalog) TagHead(head string, parts int) {
-	c.tagsAtSettle(head)
-	b := c.backups.Change()
+func (off *Offline) TagHead(head string, parts int) {
+	off.applier.tagsAtSettle(head)
+	b := off.holds.backups.Change()
 	b.HeadTagged = true
 	for _, h := range BackupsIn(b, wire.BackupState_BACKUP_STATE_RUNNING) {
-		if c.shard == BackupShard && !h.Epoch {
-			c.failBackup(h, "a restore or a takeover interrupted it")
+		if off.shard == BackupShard && !h.Epoch {
+			off.applier.failBackup(h, "a restore or a takeover interrupted it")
 		}
 	}
 	for range parts {
 		if head == "" {
-			c.tagEpoch()
+			off.applier.tagEpoch()
 			continue
 		}
-		c.addHold(&wire.BackupHold{Epoch: true, At: &wire.TagLink{Link: head}, Settled: true})
-		c.takeHolds(b.Last)
+		off.holds.addHold(&wire.BackupHold{Epoch: true, At: &wire.TagLink{Link: head}, Settled: true})
+		off.applier.takeHolds(b.Last)
 	}
 }
 
@@ -140,21 +140,21 @@ func hasTag(shard *wire.Backups, of *wire.BackupHold) bool {
 }
 
 // tagsAtCut ends the entry that names a link.
-func (c *Catalog) tagsAtCut(cut *wire.Cut) {
+func (ap *applier) tagsAtCut(cut *wire.Cut) {
 	head := max(cut.GetHead(), cut.GetParent())
 	unwritten := func(h *wire.BackupHold) bool {
 		return !h.Settled && !h.OldLayout && (h.At.GetLink() == "" || h.At.GetLink() > head)
 	}
-	first := slices.IndexFunc(c.backups.Holds, unwritten)
+	first := slices.IndexFunc(ap.holds.backups.Holds, unwritten)
 	if first < 0 {
 		return
 	}
-	b := c.backups.Change()
-	c.takeHolds(b.Holds[first].Number)
+	b := ap.holds.backups.Change()
+	ap.takeHolds(b.Holds[first].Number)
 	for _, h := range b.Holds[first:] {
 		switch at := h.At; {
 		case !unwritten(h):
-		case c.chain.GetStage() == chainstate.Sealed:
+		case ap.history.chain.GetStage() == chainstate.Sealed:
 			// This link is for a store that the shard is leaving. No table changes until its first in the next.
 			h.At = &wire.TagLink{Number: at.GetNumber()}
 		default:
@@ -164,15 +164,15 @@ func (c *Catalog) tagsAtCut(cut *wire.Cut) {
 }
 
 // tagsAtSettle waits out a move, whose last look may be past. The new store's head then says whether it has the link.
-func (c *Catalog) tagsAtSettle(link string) {
-	if c.Fenced() || c.chain.GetStage() == chainstate.Sealed {
+func (ap *applier) tagsAtSettle(link string) {
+	if ap.Fenced() || ap.history.chain.GetStage() == chainstate.Sealed {
 		return
 	}
 	settles := func(h *wire.BackupHold) bool { return !h.Settled && h.At.GetLink() != "" && h.At.GetLink() <= link }
-	if slices.ContainsFunc(c.backups.Holds, settles) {
-		for _, h := range c.backups.Change().Holds {
+	if slices.ContainsFunc(ap.holds.backups.Holds, settles) {
+		for _, h := range ap.holds.backups.Change().Holds {
 			h.Settled = h.Settled || settles(h)
 		}
-		undoing.of(c).forget(c.backups.Holds)
+		undoing.of(ap.parts).forget(ap.holds.backups.Holds)
 	}
 }

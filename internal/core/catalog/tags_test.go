@@ -15,7 +15,7 @@ import (
 )
 
 func (c *backedUp) settle() {
-	c.do(c.ofChain(&wire.ChainStep{Step: &wire.ChainStep_Settled{Settled: &wire.Settled{Name: c.Chain().LastNamed(), Count: c.Chain().GetNamed()}}}))
+	c.do(c.ofChain(&wire.ChainStep{Step: &wire.ChainStep_Settled{Settled: &wire.Settled{Name: c.Reader().Chain().LastNamed(), Count: c.Reader().Chain().GetNamed()}}}))
 }
 
 func (c *backedUp) coldStart(life uint64) *wire.Command {
@@ -34,7 +34,7 @@ func (c *backedUp) dropAll() {
 func (c *backedUp) wantTag(t *testing.T, want *wire.TagLink) {
 	t.Helper()
 	c.Catalog = reloaded(t, c.Catalog)
-	if got := c.Backups().Holds[0].At; !proto.Equal(got, want) {
+	if got := c.Reader().Backups().Holds[0].At; !proto.Equal(got, want) {
 		t.Fatalf("the tag is at %v, not %v", got, want)
 	}
 }
@@ -56,8 +56,8 @@ func TestATagWhoseLinkIsNeverWrittenTakesTheStateAgain(t *testing.T) {
 	// A rollback leaves a settled tag missing. It does not pass for another state.
 	c.do(c.cutAfter(linkName(1), linkName(1)))
 	c.wantTag(t, &wire.TagLink{Link: linkName(3)})
-	if c.dropAll(); c.gauges.kept != 1 || c.GarbageFiles() != 1 {
-		t.Errorf("%d files are kept and %d are garbage, not one each", c.gauges.kept, c.GarbageFiles())
+	if c.dropAll(); c.state.gauges.kept != 1 || c.Reader().GarbageFiles() != 1 {
+		t.Errorf("%d files are kept and %d are garbage, not one each", c.state.gauges.kept, c.Reader().GarbageFiles())
 	}
 }
 
@@ -68,8 +68,8 @@ func TestAnEpochsTagHoldsItsFilesBeforeAnyLinkIsNamed(t *testing.T) {
 	c.do(c.beginIngest(2))
 	late := c.beginIngest(1)
 	c.do(late, c.coldStart(1), c.dropCommand())
-	if c.dropAll(); c.gauges.kept != 3 || c.GarbageFiles() != 0 {
-		t.Fatalf("%d files are kept and %d are garbage", c.gauges.kept, c.GarbageFiles())
+	if c.dropAll(); c.state.gauges.kept != 3 || c.Reader().GarbageFiles() != 0 {
+		t.Fatalf("%d files are kept and %d are garbage", c.state.gauges.kept, c.Reader().GarbageFiles())
 	}
 	c.do(c.cutNext())
 	c.wantTag(t, &wire.TagLink{Link: linkName(2), Number: 1})
@@ -81,7 +81,7 @@ func TestAnEpochsTagHoldsItsFilesBeforeAnyLinkIsNamed(t *testing.T) {
 }
 
 func (c *backedUp) ids() (ids []uint64) {
-	for _, h := range Register(c.Backups()) {
+	for _, h := range Register(c.Reader().Backups()) {
 		ids = append(ids, h.Id)
 	}
 	return ids
@@ -101,8 +101,8 @@ func TestRestartsTakeNoBackupsPlaceAndTheirTagsExpireByTheOthers(t *testing.T) {
 	}
 	for _, want := range [][]uint64{{1, 2, 3, 4, 5}, {5, 6}} {
 		c.do(c.backUp()...)
-		if c.do(stepOf(wire.BackupStep_KIND_EXPIRE, 0)); !slices.Equal(c.ids(), want) || len(c.Backups().Holds) != len(want) {
-			t.Fatalf("the backups are %v, not %v", c.Backups(), want)
+		if c.do(stepOf(wire.BackupStep_KIND_EXPIRE, 0)); !slices.Equal(c.ids(), want) || len(c.Reader().Backups().Holds) != len(want) {
+			t.Fatalf("the backups are %v, not %v", c.Reader().Backups(), want)
 		}
 	}
 }
@@ -140,25 +140,25 @@ func TestAnExpiryGoesByTheUsesAndTheSettingsOfItsOwnEntry(t *testing.T) {
 func TestAReprieveHoldsAPastStatesFilesAsAListingWouldAndNoEarlierOnes(t *testing.T) {
 	t.Parallel()
 	c := newBackedUp()
-	delay := c.DeleteDelay().Milliseconds() + MaxClockLeadMs
+	delay := c.Reader().DeleteDelay().Milliseconds() + MaxClockLeadMs
 	condemnAt := func(timeMs int64) {
 		c.Apply(&wire.Entry{TimeMs: timeMs})
 		c.Catalog = reloaded(t, c.Catalog)
-		c.Apply(&wire.Entry{Commands: c.Condemnations(10)()})
+		c.Apply(&wire.Entry{Commands: c.Reader().Condemnations(10)()})
 	}
 	want := func(past *table.Image, condemned bool) {
 		t.Helper()
 		paths, _ := liveIn(c.Catalog)
-		if got := CondemnedOf(past, c.TableByID(rules.MaxShards).Image()); (got != "") != condemned {
-			t.Fatalf("at %d ms %q is condemned, and %v are live", c.TimeMs(), got, slices.Collect(maps.Keys(paths)))
+		if got := CondemnedOf(past, c.Reader().TableByID(rules.MaxShards).Image()); (got != "") != condemned {
+			t.Fatalf("at %d ms %q is condemned, and %v are live", c.Reader().TimeMs(), got, slices.Collect(maps.Keys(paths)))
 		}
 	}
 	c.do(c.beginIngest(1))
-	earlier := c.Table("t").Image()
+	earlier := c.Reader().Table("t").Image()
 	c.dropAll()
 	c.do(c.beginIngest(1))
-	past := c.Table("t").Image()
-	reprieve := &wire.Command{Op: &wire.Command_Reprieve{Reprieve: &wire.Reprieve{Table: rules.MaxShards, From: c.LastCounter()}}}
+	past := c.Reader().Table("t").Image()
+	reprieve := &wire.Command{Op: &wire.Command_Reprieve{Reprieve: &wire.Reprieve{Table: rules.MaxShards, From: c.Reader().LastCounter()}}}
 	c.do(&wire.Command{Op: &wire.Command_DropTable{DropTable: &tampv1.DropTableRequest{Table: "t", Id: rules.MaxShards}}})
 
 	c.Apply(&wire.Entry{TimeMs: delay - 1, Commands: []*wire.Command{reprieve}})
@@ -181,9 +181,9 @@ func TestAReprieveHoldsAPastStatesFilesAsAListingWouldAndNoEarlierOnes(t *testin
 
 func TestAShardTagsTheBackupsOfARegisterThatHasGoneBack(t *testing.T) {
 	t.Parallel()
-	lost, follower := newBackedUp(), &backedUp{Catalog: New(1, 1, newBackedUp().Settings())}
+	lost, follower := newBackedUp(), &backedUp{Catalog: New(1, 1, newBackedUp().Reader().Settings())}
 	follow := func(of *backedUp, again bool) []*wire.BackupHold {
-		step := FollowStep(of.Backups())
+		step := FollowStep(of.Reader().Backups())
 		step.Again = again
 		return follower.do(&wire.Command{Op: &wire.Command_Backup{Backup: step}}).GetTags()
 	}

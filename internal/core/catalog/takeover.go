@@ -24,7 +24,7 @@ var recovery = registerRecord[wire.Recovery]("recovery", nil)
 
 func init() {
 	register[*wire.Command_Recovery]((*wire.Command).GetRecovery, command[*wire.RecoveryStep]{
-		check: unchecked[*wire.RecoveryStep], apply: (*Catalog).recoveryStep, needs: (*Catalog).needsOfRecovery,
+		check: unchecked[*wire.RecoveryStep], apply: (*applier).recoveryStep, needs: (*lookahead).needsOfRecovery,
 		level: func(step *wire.RecoveryStep) uint32 {
 			if step.GetAskTags() || step.GetGivenUp() != nil || step.GetTake().GetReport() != nil {
 				return wire.Level5
@@ -35,141 +35,141 @@ func init() {
 }
 
 // AwaitRestore makes a new catalog wait for the takeover that gives it its first state.
-func (c *Catalog) AwaitRestore() {
-	recovery.set(c, &wire.Recovery{Restoring: true})
-	c.enterPhase(chainstate.AwaitingTakeover)
+func (off *Offline) AwaitRestore() {
+	recovery.set(off.parts, &wire.Recovery{Restoring: true})
+	off.applier.enterPhase(chainstate.AwaitingTakeover)
 }
 
 // IsUnborn reports whether a shard with this record has yet to get its first state. Nothing that it has until then is the cluster's.
 func IsUnborn(r *wire.Recovery) bool { return r.GetRestoring() && r.GetTakenEpoch() == 0 }
 
 // RefuseSettings returns why the shard can neither tell nor change the settings, or nil.
-func (c *Catalog) RefuseSettings() *wire.Outcome {
-	if !IsUnborn(c.Recovery()) {
+func (rd *Reader) RefuseSettings() *wire.Outcome {
+	if !IsUnborn(rd.history.Recovery()) {
 		return nil
 	}
-	return c.refusalOfPhase()
+	return rd.refusalOfPhase()
 }
 
 // SetRewound is for a state that a takeover has loaded, and is about to log.
-func (c *Catalog) SetRewound(rewound *wire.Rewound) {
-	c.changeRecovery(func(r *wire.Recovery) { r.Rewound = rewound })
+func (off *Offline) SetRewound(rewound *wire.Rewound) {
+	off.history.changeRecovery(func(r *wire.Recovery) { r.Rewound = rewound })
 }
 
 // Recovery returns what the shard knows of a restore, a takeover or a move that is under way. It may be nil, and never changes.
-func (c *Catalog) Recovery() *wire.Recovery { return recovery.get(c) }
+func (hist *shardHistory) Recovery() *wire.Recovery { return recovery.get(hist.parts) }
 
 // Adoptions counts the times that this process has replaced the whole state. Whatever pointed into the old one is of no use.
-func (c *Catalog) Adoptions() uint64 { return c.adoptions }
+func (rd *Reader) Adoptions() uint64 { return rd.history.adoptions }
 
 // changeRecovery replaces the record, which a snapshot may share.
-func (c *Catalog) changeRecovery(change func(*wire.Recovery)) {
-	next := table.CloneMessage(c.Recovery())
+func (hist *shardHistory) changeRecovery(change func(*wire.Recovery)) {
+	next := table.CloneMessage(hist.Recovery())
 	change(next)
-	recovery.set(c, next)
+	recovery.set(hist.parts, next)
 }
 
-func (c *Catalog) recoveryStep(step *wire.RecoveryStep) *wire.Outcome {
+func (ap *applier) recoveryStep(step *wire.RecoveryStep) *wire.Outcome {
 	var refusal *wire.Outcome
 	switch {
 	case step.GetNoted() != "":
-		c.noteLeft(step.GetNoted())
+		ap.noteLeft(step.GetNoted())
 	case step.GetAskTags():
-		return &wire.Outcome{Tags: c.Tags()}
+		return &wire.Outcome{Tags: ap.Tags()}
 	case step.GetGivenUp() != nil:
-		refusal = c.setGivenUpFiles(step)
+		refusal = ap.history.setGivenUpFiles(step)
 	case step.GetPiece() == nil && step.GetTake() == nil:
-	case slices.Contains(c.incarnations, uint32(step.GetTakeover())): // It has ended.
-	case step.GetTenure() != c.chain.GetTenure() || c.chain.GetStage() != chainstate.AwaitingTakeover:
-		refusal = c.disturbed()
+	case slices.Contains(ap.incarnations, uint32(step.GetTakeover())): // It has ended.
+	case step.GetTenure() != ap.history.chain.GetTenure() || ap.history.chain.GetStage() != chainstate.AwaitingTakeover:
+		refusal = ap.history.disturbed()
 	case step.GetPiece() != nil:
-		refusal = c.addPiece(step.GetTakeover(), step.GetPiece())
+		refusal = ap.history.addPiece(step.GetTakeover(), step.GetPiece())
 	default:
-		refusal = c.takeOver(step.GetTakeover(), step.GetTake())
+		refusal = ap.takeOver(step.GetTakeover(), step.GetTake())
 	}
-	return cmp.Or(refusal, &wire.Outcome{Chain: c.chain.Chain, Cluster: c.Cluster(), Recovery: c.Recovery()})
+	return cmp.Or(refusal, &wire.Outcome{Chain: ap.history.chain.Chain, Cluster: ap.Cluster(), Recovery: ap.history.Recovery()})
 }
 
-func (c *Catalog) disturbed() *wire.Outcome {
-	return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "a restart or another takeover has interrupted that of shard %d: repeat it", c.shard)
+func (hist *shardHistory) disturbed() *wire.Outcome {
+	return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "a restart or another takeover has interrupted that of shard %d: repeat it", hist.shard)
 }
 
-func (c *Catalog) takeOver(id uint64, req *wire.Takeover) *wire.Outcome {
-	restoring := c.Recovery().GetRestoring()
+func (ap *applier) takeOver(id uint64, req *wire.Takeover) *wire.Outcome {
+	restoring := ap.history.Recovery().GetRestoring()
 	if req.GetPieces() > 0 {
-		if refusal := c.adopt(id, req.GetPieces()); refusal != nil {
+		if refusal := ap.adopt(id, req.GetPieces()); refusal != nil {
 			return refusal
 		}
 	}
-	c.reincarnate(&wire.Reincarnate{Incarnation: uint32(id), SuspendCredentials: req.GetCredentials() == wire.Takeover_CREDENTIALS_SUSPEND})
-	c.raiseRewoundVersions()
+	ap.reincarnate(&wire.Reincarnate{Incarnation: uint32(id), SuspendCredentials: req.GetCredentials() == wire.Takeover_CREDENTIALS_SUSPEND})
+	ap.raiseRewoundVersions()
 	// Without this the next cold start would pass for the one that an override ends.
-	c.starts = &wire.Starts{Incarnation: c.Incarnation(), Lives: c.starts.GetLives()}
-	for _, old := range c.credentials.List.GetCredentials() {
+	ap.history.starts = &wire.Starts{Incarnation: ap.Incarnation(), Lives: ap.history.starts.GetLives()}
+	for _, old := range ap.credentials.List.GetCredentials() {
 		if !old.Revoked && req.GetCredentials() == wire.Takeover_CREDENTIALS_REVOKE {
-			c.credentials.RevokeDigest(old.Digest)
+			ap.credentials.RevokeDigest(old.Digest)
 		}
 	}
 
-	forkedAt := c.Recovery().GetForkedAt()
-	if !cmp.Or(c.chain.GetStore(), c.Settings().GetStore()).SameObjects(req.GetRecord().GetSettings().GetStore()) {
-		forkedAt = c.chain.LastNamed()
+	forkedAt := ap.history.Recovery().GetForkedAt()
+	if !cmp.Or(ap.history.chain.GetStore(), ap.Settings().GetStore()).SameObjects(req.GetRecord().GetSettings().GetStore()) {
+		forkedAt = ap.history.chain.LastNamed()
 	}
-	record := c.cluster.Merge(req.GetRecord(), c.shard)
+	record := ap.cluster.Merge(req.GetRecord(), ap.shard)
 	record.Settings = table.OverlayMessage(record.Settings, table.OverlayMessage(req.GetSettings(), &tampv1.Settings{Store: req.GetRecord().GetSettings().GetStore()}))
 	record.Settings.StoreMove = nil
-	c.setCluster(record)
+	ap.setCluster(record)
 
-	c.chain = c.chain.In(req.GetChain(), nil).PassOver(req.GetPassedOver())
-	c.awaitPredecessor(req.GetRecord().GetSettings(), restoring)
-	c.beginEpoch(id)
-	c.tagsAtRecovery()
-	c.dropPieces()
-	migrating := c.Inheritance() != nil // An earlier release's records in the store have yet to be read.
-	recovery.set(c, &wire.Recovery{
-		Restoring: restoring && !migrating, MissingAllowed: req.GetAllowMissing(), TakenEpoch: c.chain.GetEpoch().GetNumber(), ForkedAt: forkedAt,
-		Left: cmp.Or(req.GetLeft(), c.Recovery().GetLeft()), Rewound: c.Recovery().GetRewound(), LastTakeover: c.keptTakeover(req),
+	ap.history.chain = ap.history.chain.In(req.GetChain(), nil).PassOver(req.GetPassedOver())
+	ap.history.awaitPredecessor(req.GetRecord().GetSettings(), restoring)
+	ap.beginEpoch(id)
+	ap.tagsAtRecovery()
+	ap.history.dropPieces()
+	migrating := ap.history.Inheritance() != nil // An earlier release's records in the store have yet to be read.
+	recovery.set(ap.parts, &wire.Recovery{
+		Restoring: restoring && !migrating, MissingAllowed: req.GetAllowMissing(), TakenEpoch: ap.history.chain.GetEpoch().GetNumber(), ForkedAt: forkedAt,
+		Left: cmp.Or(req.GetLeft(), ap.history.Recovery().GetLeft()), Rewound: ap.history.Recovery().GetRewound(), LastTakeover: ap.keptTakeover(req),
 	})
 	if migrating {
-		c.enterPhase(chainstate.Migrating)
+		ap.enterPhase(chainstate.Migrating)
 	} else {
-		c.enterPhase(chainstate.Arriving)
+		ap.enterPhase(chainstate.Arriving)
 	}
 	return nil
 }
 
 // inherit takes from the state that an adopted one replaces all that belongs to the members and not to the history.
-func (c *Catalog) inherit(local *Catalog) {
-	placement.set(c, placement.get(local))
-	c.starts, c.divergence = local.starts, local.divergence
-	ownLevel := c.Level()
-	c.cluster.Level = max(ownLevel, local.cluster.Level)
-	c.noteEarlierCopies(ownLevel)
-	c.inheritEditions(local)
-	c.timeMs, c.ageMs = max(c.timeMs, local.timeMs), max(c.ageMs, local.ageMs)
-	c.epoch = max(c.epoch, local.epoch) + 1
-	c.entries, c.replaying, c.activity, c.adoptions = local.entries, local.replaying, local.activity, local.adoptions+1
-	c.inheritLost(local)
-	c.inheritChanges(local)
-	c.awaitLostImports(local)
-	c.noteTokens(local.KnownTokens())
-	c.noteIncarnations(earlier.get(local).GetIncarnations()...)
+func (ap *applier) inherit(local *Catalog) {
+	placement.set(ap.parts, placement.get(local.state.parts))
+	ap.history.starts, ap.divergence = local.state.history.starts, local.state.divergence
+	ownLevel := ap.Level()
+	ap.cluster.Level = max(ownLevel, local.state.cluster.Level)
+	ap.tables.noteEarlierCopies(ownLevel)
+	ap.holds.inheritEditions(local)
+	ap.timeMs, ap.ageMs = max(ap.timeMs, local.state.timeMs), max(ap.ageMs, local.state.ageMs)
+	ap.leases.cacheVersion = max(ap.leases.cacheVersion, local.state.leases.cacheVersion) + 1
+	ap.entries, ap.replaying, ap.history.activity, ap.history.adoptions = local.state.entries, local.state.replaying, local.state.history.activity, local.state.history.adoptions+1
+	ap.inheritLost(local)
+	ap.history.inheritChanges(local)
+	ap.awaitLostImports(local)
+	ap.history.noteTokens(local.state.history.KnownTokens())
+	ap.history.noteIncarnations(earlier.get(local.state.parts).GetIncarnations()...)
 	// Such a revocation was never acknowledged, but somebody wanted it.
-	for _, credential := range local.credentials.List.GetCredentials() {
+	for _, credential := range local.state.credentials.List.GetCredentials() {
 		if credential.Revoked {
-			c.credentials.RevokeDigest(credential.Digest)
+			ap.credentials.RevokeDigest(credential.Digest)
 		}
 	}
 }
 
 // recovered follows each link that is settled.
-func (c *Catalog) recovered() {
-	c.forgetOldReports()
-	if r := c.Recovery(); r.GetRestoring() || r.GetMissingAllowed() || r.GetTakeover() != 0 {
-		c.dropPieces()
-		recovery.set(c, &wire.Recovery{Left: r.GetLeft(), TakenEpoch: r.GetTakenEpoch(), ForkedAt: r.GetForkedAt(), Rewound: r.GetRewound(), LastTakeover: r.GetLastTakeover()})
+func (ap *applier) recovered() {
+	ap.history.forgetOldReports()
+	if r := ap.history.Recovery(); r.GetRestoring() || r.GetMissingAllowed() || r.GetTakeover() != 0 {
+		ap.history.dropPieces()
+		recovery.set(ap.parts, &wire.Recovery{Left: r.GetLeft(), TakenEpoch: r.GetTakenEpoch(), ForkedAt: r.GetForkedAt(), Rewound: r.GetRewound(), LastTakeover: r.GetLastTakeover()})
 	}
-	if c.chain.GetStage() == chainstate.Sealed {
-		c.arrive()
+	if ap.history.chain.GetStage() == chainstate.Sealed {
+		ap.arrive()
 	}
 }

@@ -47,7 +47,9 @@ func Trace(im *table.Image, req *tampv1.TraceFileRequest) *tampv1.FileTrace {
 			trace.Merges = append(trace.Merges, merge)
 		}
 	}
-	if len(t.found) == 0 && token != table.ImportedOrigin {
+	if file.Offsets != "" {
+		trace.Ingests = t.ingestsWith(runstore.ParseOffsets(file.Offsets), 0)
+	} else if len(t.found) == 0 && token != table.ImportedOrigin {
 		trace.Ingests = ingestsLike(im, token)
 	}
 	if req.GetSkippedMerges() == 0 {
@@ -64,6 +66,23 @@ type tracer struct {
 	found map[Origin]*tampv1.PastMerge
 	// So many more merges are to be skipped, and so many more files may be named.
 	skip, room int
+	// The names of the table's producers, by their hashes. It is filled when it is first needed.
+	producers map[uint32][]string
+}
+
+// ingestsWith gives offsets their producer's name. It returns several only if names have the same hash.
+func (t *tracer) ingestsWith(o runstore.Offsets, input int) (found []*tampv1.PastIngest) {
+	if t.producers == nil {
+		t.producers = map[uint32][]string{}
+		for name := range t.im.EachProducer {
+			hash := runstore.ProducerHash(name)
+			t.producers[hash] = append(t.producers[hash], name)
+		}
+	}
+	for _, name := range t.producers[o.Producer] {
+		found = append(found, &tampv1.PastIngest{Producer: name, From: &o.From, Sequence: o.To, Input: uint32(input)})
+	}
+	return found
 }
 
 // follow finds the merge that wrote a file, and those before it. It reports whether there was room for all.
@@ -89,10 +108,14 @@ func (t *tracer) follow(token Origin, name string) bool {
 		for _, token := range past.Tokens[1:] {
 			merge.OtherPrefixes = append(merge.OtherPrefixes, t.im.Path(token, rules.MarkOf(output.Name)))
 		}
-		for _, in := range inputs {
+		offsets := past.Offsets()
+		for i, in := range inputs {
+			if o, has := offsets[in.Origin.Counter]; has {
+				merge.Ingests = append(merge.Ingests, t.ingestsWith(o, i)...)
+			}
 			merge.Inputs, merge.InputMarks = append(merge.Inputs, t.im.Path(in.Origin, in.Name)), append(merge.InputMarks, in.Mark)
 		}
-		t.found[past.Tokens[0]], t.room = merge, t.room-len(inputs)-len(merge.OtherPrefixes)-len(merge.Making.GetOutputRows())
+		t.found[past.Tokens[0]], t.room = merge, t.room-len(inputs)-len(merge.Ingests)-len(merge.OtherPrefixes)-len(merge.Making.GetOutputRows())
 	}
 	return true
 }

@@ -26,15 +26,15 @@ const widenBits, maxWidenings = 3, 7
 
 func init() {
 	register[*wire.Command_Narrow]((*wire.Command).GetNarrow, command[*wire.Narrow]{
-		work: (*Catalog).workOfNarrow, apply: (*Catalog).narrow,
+		work: (*lookahead).workOfNarrow, apply: (*applier).narrow,
 	})
 }
 
 // endAttempt records why an attempt did not commit. What to do about it is the dispatcher's choice.
-func (c *Catalog) endAttempt(l *lease, why *tampv1.ReleaseRequest) {
+func (ap *applier) endAttempt(l *lease, why *tampv1.ReleaseRequest) {
 	j := l.job
 	trouble := table.CloneMessage(j.Trouble)
-	forgotten := func(counter uint64) bool { return c.verdicts.lookUp(counter) != lateVerdict }
+	forgotten := func(counter uint64) bool { return ap.leases.verdicts.lookUp(counter) != lateVerdict }
 	trouble.Counters = append(slices.DeleteFunc(trouble.GetCounters(), forgotten), l.counter)
 	switch cause := why.GetCause(); {
 	case cause == tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK:
@@ -62,22 +62,22 @@ func (c *Catalog) endAttempt(l *lease, why *tampv1.ReleaseRequest) {
 		}
 	}
 	trouble.Cause = why.GetCause()
-	c.startWait(trouble)
-	c.setTrouble(j, trouble)
+	ap.startWait(trouble)
+	ap.setTrouble(j, trouble)
 	interrupted := why != nil && (why.GetCause() == tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK || why.GetReason() == expiryReason)
-	c.reportEnd(j, AttemptEnd{Cause: why.GetCause(), Interrupted: interrupted})
-	c.wait(j)
+	ap.leases.reportEnd(j, AttemptEnd{Cause: why.GetCause(), Interrupted: interrupted})
+	ap.jobs.wait(j)
 }
 
 // startWait dates a quarantine's long wait, so that a new leader does not start it again.
-func (c *Catalog) startWait(trouble *wire.Trouble) {
+func (ap *applier) startWait(trouble *wire.Trouble) {
 	if trouble.GetQuarantined() {
-		trouble.WaitsSinceMs = max(c.ageMs, 1)
+		trouble.WaitsSinceMs = max(ap.ageMs, 1)
 	}
 }
 
 // HasQuarantine reports whether any run is quarantined or suspected.
-func (c *Catalog) HasQuarantine() bool { return c.gauges.quarantined > 0 }
+func (rd *Reader) HasQuarantine() bool { return rd.gauges.quarantined > 0 }
 
 // positionOf returns the position of the input that holds a path, or 0.
 func (j *Job) positionOf(path string) Position {
@@ -90,15 +90,15 @@ func (j *Job) positionOf(path string) Position {
 }
 
 // narrow replaces a waiting job by smaller ones, or by one that is quarantined.
-func (c *Catalog) narrow(req *wire.Narrow) *wire.Outcome {
-	j, bad := c.waiting[JobID(req.GetJob())], req.GetQuarantine()
-	maySlice := req.GetMaySlice() && c.Level() >= wire.Level5
+func (ap *applier) narrow(req *wire.Narrow) *wire.Outcome {
+	j, bad := ap.jobs.waiting[JobID(req.GetJob())], req.GetQuarantine()
+	maySlice := req.GetMaySlice() && ap.Level() >= wire.Level5
 	switch {
 	case j == nil:
 	case j.Slice() != nil && req.GetDivideInto() != 0:
-		return c.narrowSlice(j, req.GetDivideInto())
+		return ap.narrowSlice(j, req.GetDivideInto())
 	case req.GetPartBytes() != 0 && (maySlice || !j.SplitsByRuns()):
-		return c.narrowByKeys(j, req)
+		return ap.narrowByKeys(j, req)
 	}
 	if j == nil || (bad == 0 && j.Indivisible()) || (bad != 0 && !slices.Contains(j.positions, Position(bad))) {
 		return NoJob()
@@ -106,11 +106,11 @@ func (c *Catalog) narrow(req *wire.Narrow) *wire.Outcome {
 	var pieces []*Job
 	switch {
 	case j.merge == nil:
-		pieces = c.narrowRuns(j, Position(bad), req.GetPartBytes() != 0)
+		pieces = ap.narrowRuns(j, Position(bad), req.GetPartBytes() != 0)
 	case bad == 0:
-		pieces = c.splitPart(j)
+		pieces = ap.splitPart(j)
 	default:
-		pieces = c.isolateFile(j, Position(bad), req.GetPath())
+		pieces = ap.isolateFile(j, Position(bad), req.GetPath())
 	}
 	for _, piece := range pieces {
 		trouble := table.CloneMessage(j.Trouble)
@@ -122,16 +122,16 @@ func (c *Catalog) narrow(req *wire.Narrow) *wire.Outcome {
 		}
 		trouble.Blames = slices.DeleteFunc(trouble.GetBlames(), func(b *wire.Blame) bool { return piece.positionOf(b.GetPath()) == 0 })
 		piece.worker, piece.build = j.worker, j.build
-		c.startWait(trouble)
-		c.setTrouble(piece, trouble)
-		c.wait(piece)
+		ap.startWait(trouble)
+		ap.setTrouble(piece, trouble)
+		ap.jobs.wait(piece)
 	}
 	return &wire.Outcome{}
 }
 
 // narrowRuns replaces a job of whole runs by its two halves, or by the bad run if that is not 0. A half of one run
 // serves only to show whether that is at fault, so a job that is just too large has none.
-func (c *Catalog) narrowRuns(j *Job, bad Position, tooLarge bool) (pieces []*Job) {
+func (ap *applier) narrowRuns(j *Job, bad Position, tooLarge bool) (pieces []*Job) {
 	half := len(j.positions) / 2
 	parts := [][]Position{j.positions[:half], j.positions[half:]}
 	if bad != 0 {
@@ -139,9 +139,9 @@ func (c *Catalog) narrowRuns(j *Job, bad Position, tooLarge bool) (pieces []*Job
 	} else if tooLarge && half == 1 {
 		parts = parts[1:]
 	}
-	c.cancel(j)
+	ap.cancel(j)
 	for _, part := range parts {
-		pieces = append(pieces, c.reserve(j.Table, c.lastJob+1, j.spans[0].Cell, part))
+		pieces = append(pieces, ap.reserve(j.Table, ap.jobs.lastJob+1, j.spans[0].Cell, part))
 	}
 	return pieces
 }
@@ -153,26 +153,26 @@ func (j *Job) SplitsByRuns() bool { return j.merge == nil && len(j.positions) > 
 func (j *Job) Inputs() []Run { return runsOf(j.inputs) }
 
 // narrowByKeys ends a job, and leaves its files to further rounds of its merge, or of a new one, with smaller parts.
-func (c *Catalog) narrowByKeys(j *Job, req *wire.Narrow) *wire.Outcome {
+func (ap *applier) narrowByKeys(j *Job, req *wire.Narrow) *wire.Outcome {
 	m := j.merge
 	if m != nil {
-		c.endPart(j)
+		ap.endPart(j)
 	} else {
-		c.cancel(j)
-		if m = c.startMerge(j.Table, j.spans[0].Cell, j.positions, &wire.MergeRound{MayCut: req.GetMayCut(), MaySlice: req.GetMaySlice()}); m == nil {
+		ap.cancel(j)
+		if m = ap.jobs.startMerge(j.Table, j.spans[0].Cell, j.positions, &wire.MergeRound{MayCut: req.GetMayCut(), MaySlice: req.GetMaySlice()}); m == nil {
 			return &wire.Outcome{} // An own planner chose runs that are not adjacent.
 		}
 	}
 	m.saved.PartBytes = min(req.GetPartBytes(), cmp.Or(m.saved.GetPartBytes(), math.MaxUint64))
-	c.planAgain(m)
+	ap.planAgain(m)
 	return &wire.Outcome{}
 }
 
 // planAgain gives a merge a further round, for files whose job has ended without a commit.
-func (c *Catalog) planAgain(m *Merge) {
+func (ap *applier) planAgain(m *Merge) {
 	m.saved.NarrowedIn, m.saved.Ending = m.saved.GetRounds(), false
 	if m.BetweenRounds() {
-		c.observer.RoundEnded(m)
+		ap.observer.RoundEnded(m)
 	}
 }
 
@@ -187,7 +187,7 @@ func PieceBytes(p *tampv1.Policy, partBytes uint64) uint64 {
 
 // splitPart replaces a pack by two with half of its islands each. An island cannot be halved, so each of its
 // files is then rewritten in place, which shows whether one of them is at fault. So is each file of a slice or a lift.
-func (c *Catalog) splitPart(j *Job) (pieces []*Job) {
+func (ap *applier) splitPart(j *Job) (pieces []*Job) {
 	islands := Islands(runsOf(j.inputs))
 	var parts []*wire.Part
 	if half := len(islands) / 2; half > 0 && j.Slice() == nil && !j.lifts() {
@@ -195,34 +195,34 @@ func (c *Catalog) splitPart(j *Job) (pieces []*Job) {
 	} else {
 		for i := range islands {
 			for _, f := range islands[i].Files {
-				f.SharesKey = c.takesSplitKeys(j.Table) // The job's inputs may lack the neighbour.
+				f.SharesKey = ap.takesSplitKeys(j.Table) // The job's inputs may lack the neighbour.
 				parts = append(parts, f.InPlace(nil))
 			}
 		}
 	}
-	c.endPart(j)
-	drafts := c.drafts(j.merge)
+	ap.endPart(j)
+	drafts := ap.drafts(j.merge)
 	for _, part := range parts {
-		pieces = append(pieces, c.addPart(j.merge, c.lastJob+1, part, drafts))
+		pieces = append(pieces, ap.addPart(j.merge, ap.jobs.lastJob+1, part, drafts))
 	}
 	return pieces
 }
 
 // isolateFile gives a merge up, and holds the run of its bad file with a job that rewrites only that file.
 // Without a path, the bad file is the run's first in the job.
-func (c *Catalog) isolateFile(j *Job, position Position, path string) []*Job {
+func (ap *applier) isolateFile(j *Job, position Position, path string) []*Job {
 	t, part := j.Table, (*wire.Part)(nil)
 	for run := range runstore.Each(j.inputs) {
 		for f := range run.EachFile() {
 			if run.Position == position && (part == nil || t.state.Path(f.Origin, f.Name) == path) {
-				part = table.FileOutline{Position: position, MinKey: f.MinKey, MaxKey: f.MaxKey, ID: f.ID(), SharesKey: c.takesSplitKeys(t)}.InPlace(nil)
+				part = table.FileOutline{Position: position, MinKey: f.MinKey, MaxKey: f.MaxKey, ID: f.ID(), SharesKey: ap.takesSplitKeys(t)}.InPlace(nil)
 			}
 		}
 	}
-	c.giveUp(j.merge)
-	m := c.startMerge(t, j.spans[0].Cell, []Position{position}, nil)
+	ap.giveUp(j.merge)
+	m := ap.jobs.startMerge(t, j.spans[0].Cell, []Position{position}, nil)
 	m.saved.Ending = true
-	return []*Job{c.addPart(m, c.lastJob+1, part, c.drafts(m))}
+	return []*Job{ap.addPart(m, ap.jobs.lastJob+1, part, ap.drafts(m))}
 }
 
 func runsOf(packed string) (runs []Run) {

@@ -166,7 +166,7 @@ func (u *undoLog) save() savedMessage {
 	return savedUndo{&wire.Undo{Epochs: epochs}, u.sum}
 }
 
-func (u *undoLog) load(_ *Catalog, saved []byte) error {
+func (u *undoLog) load(_ *shardState, saved []byte) error {
 	var m wire.Undo
 	if err := m.UnmarshalVT(saved); err != nil {
 		return err
@@ -192,7 +192,7 @@ func (u *undoLog) load(_ *Catalog, saved []byte) error {
 
 func (u *undoLog) digest(*digests) uint64 { return u.sum }
 
-func (u *undoLog) check(*Catalog) error {
+func (u *undoLog) check(*shardState) error {
 	if sumOfUndo(u.epochs) != u.sum {
 		return errors.New("it does not match its sum")
 	}
@@ -201,8 +201,8 @@ func (u *undoLog) check(*Catalog) error {
 
 // BackToEpoch sets the tables to what they were when an epoch's hold was taken. The catalog must not be a replica's.
 // Afterwards its tables and their live files may be read, cloned or given to Rewind, and it is fit for nothing else.
-func (c *Catalog) BackToEpoch(hold uint64) error {
-	u := undoing.of(c)
+func (off *Offline) BackToEpoch(hold uint64) error {
+	u := undoing.of(off.parts)
 	epochs := u.epochs
 	first := slices.IndexFunc(epochs, func(e *wire.EpochUndo) bool { return e.Hold == hold })
 	if first < 0 {
@@ -210,26 +210,26 @@ func (c *Catalog) BackToEpoch(hold uint64) error {
 	}
 	*u = undoLog{}
 	for _, e := range slices.Backward(epochs[first:]) {
-		if err := c.undo(e); err != nil {
+		if err := off.undo(e); err != nil {
 			return fmt.Errorf("going back to tag %d: %w", hold, err)
 		}
 	}
 	return nil
 }
 
-func (c *Catalog) undo(e *wire.EpochUndo) error {
-	for _, t := range slices.Collect(c.TablesAfter(TableID(e.LastTable))) {
-		c.takeOut(c.table(t.state.TableID))
+func (off *Offline) undo(e *wire.EpochUndo) error {
+	for _, t := range slices.Collect(off.tables.TablesAfter(TableID(e.LastTable))) {
+		off.tables.takeOut(off.tables.table(t.state.TableID))
 	}
 	lists := map[TableID]runstore.List{}
 	for _, h := range e.Tables {
-		if t := c.table(TableID(h.Id)); t != nil {
-			lists[t.state.TableID] = c.takeOut(t)
+		if t := off.tables.table(TableID(h.Id)); t != nil {
+			lists[t.state.TableID] = off.tables.takeOut(t)
 		}
 	}
 	for _, h := range e.Tables {
-		t := c.addSavedTable(h)
-		c.indexTable(t)
+		t := off.loader.addSavedTable(h)
+		off.tables.indexTable(t)
 		if runs, had := lists[t.state.TableID]; had {
 			t.state.RunList = runs
 			t.dropLaterRuns()
@@ -237,26 +237,26 @@ func (c *Catalog) undo(e *wire.EpochUndo) error {
 	}
 	for _, run := range e.Runs {
 		at, record := parseFormer(run)
-		c.table(TableID(run.Table)).state.RunList.Put(at, record)
+		off.tables.table(TableID(run.Table)).state.RunList.Put(at, record)
 	}
 	for _, h := range e.Tables {
-		if err := c.countRuns(c.table(TableID(h.Id)), h); err != nil {
+		if err := off.loader.countRuns(off.tables.table(TableID(h.Id)), h); err != nil {
 			return err
 		}
 	}
 	for _, hash := range e.Imports {
-		c.ledger.put(hash, ledgerEntry{})
+		off.tables.ledger.put(hash, ledgerEntry{})
 	}
 	return nil
 }
 
 // takeOut removes a table from all that readers use, and returns its stored runs.
-func (c *Catalog) takeOut(t *Table) runstore.List {
-	c.setSize(t, table.Size{}, 0)
-	c.removeTable(t)
-	c.tidying.Delete(t.state.TableID)
-	if c.byName[t.state.Spec.GetName()] == t.state.TableID {
-		delete(c.byName, t.state.Spec.GetName())
+func (ts *tableSet) takeOut(t *Table) runstore.List {
+	ts.setSize(t, table.Size{}, 0)
+	ts.removeTable(t)
+	ts.tidying.Delete(t.state.TableID)
+	if ts.byName[t.state.Spec.GetName()] == t.state.TableID {
+		delete(ts.byName, t.state.Spec.GetName())
 	}
 	t.state.RunList.FlushAll()
 	t.state.RunList.Marks = nil

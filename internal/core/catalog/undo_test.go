@@ -14,18 +14,18 @@ import (
 // describeTables has all that a restore takes from a backup.
 func describeTables(c *Catalog) string {
 	var text strings.Builder
-	for t := range c.TablesAfter(0) {
+	for t := range c.Reader().TablesAfter(0) {
 		if t.state.Dropped {
 			continue
 		}
 		h := t.state.WholeHeader()
 		h.Collected, h.Held, h.Condemned, h.Released, h.Kept, h.KeptRecently = 0, nil, nil, 0, 0, 0
-		fmt.Fprintln(&text, h, t.state.Size, t.state.Pairs, c.Table(t.state.Spec.GetName()) == t)
+		fmt.Fprintln(&text, h, t.state.Size, t.state.Pairs, c.Reader().Table(t.state.Spec.GetName()) == t)
 		for run := range t.Runs {
 			fmt.Fprintf(&text, "%q\n", run.Record)
 		}
 	}
-	fmt.Fprintln(&text, len(c.byName), maps.Collect(c.ledger.entries.All))
+	fmt.Fprintln(&text, len(c.state.tables.byName), maps.Collect(c.state.tables.ledger.entries.All))
 	return text.String()
 }
 
@@ -33,7 +33,7 @@ func wantRestorable(t *testing.T, present, past *Catalog) {
 	t.Helper()
 	want, _ := liveIn(past)
 	head := reloaded(t, present)
-	if err := head.Rewind(past); err != nil {
+	if err := head.Offline().Rewind(past); err != nil {
 		t.Fatal(err)
 	}
 	// It is now fit only to be frozen, so what is checked is the state that a replica would adopt.
@@ -60,15 +60,15 @@ func TestAnyLaterStateLeadsBackToTheStartOfEachEpochWhoseTagIsUnsettled(t *testi
 				break
 			}
 			c.Catalog = reloaded(t, s.c)
-			before := c.Backups().GetLast()
-			if c.do(c.coldStart(life + 1)); c.Backups().GetLast() > before {
-				starts[c.Backups().GetLast()] = describeTables(c.Catalog)
+			before := c.Reader().Backups().GetLast()
+			if c.do(c.coldStart(life + 1)); c.Reader().Backups().GetLast() > before {
+				starts[c.Reader().Backups().GetLast()] = describeTables(c.Catalog)
 			}
 			s.c = c.Catalog
 		}
 		for hold, want := range starts {
 			past := reloaded(t, s.c)
-			if err := past.BackToEpoch(hold); err != nil {
+			if err := past.Offline().BackToEpoch(hold); err != nil {
 				t.Fatal(err)
 			}
 			if got := describeTables(past); got != want {
@@ -89,15 +89,15 @@ func TestTheWayBackGoesOnceItsTagIsSettled(t *testing.T) {
 	c.do(c.dropCommand())
 	c.do(c.beginIngest(1))
 	c.do(c.cutNext())
-	settle := &wire.Settled{Name: c.Chain().LastNamed(), Count: c.Chain().GetNamed()}
+	settle := &wire.Settled{Name: c.Reader().Chain().LastNamed(), Count: c.Reader().Chain().GetNamed()}
 	c.do(c.coldStart(2))
 	c.dropAll()
-	if past := reloaded(t, c.Catalog); past.BackToEpoch(1) != nil || describeTables(past) != first {
+	if past := reloaded(t, c.Catalog); past.Offline().BackToEpoch(1) != nil || describeTables(past) != first {
 		t.Error("the first tag is not of its epoch's start")
 	}
 
 	c.do(c.ofChain(&wire.ChainStep{Step: &wire.ChainStep_Settled{Settled: settle}}))
-	if past := reloaded(t, c.Catalog); past.BackToEpoch(1) == nil || past.BackToEpoch(2) != nil {
+	if past := reloaded(t, c.Catalog); past.Offline().BackToEpoch(1) == nil || past.Offline().BackToEpoch(2) != nil {
 		t.Error("the state should lead back only to the second tag")
 	} else if live, _ := liveIn(past); len(live) != 1 {
 		t.Errorf("the second tag has %d files", len(live))
@@ -105,7 +105,7 @@ func TestTheWayBackGoesOnceItsTagIsSettled(t *testing.T) {
 		wantRestorable(t, c.Catalog, past)
 	}
 	c.do(c.cutNext())
-	if c.settle(); undoing.of(c.Catalog).save() != nil {
+	if c.settle(); undoing.of(c.state.parts).save() != nil {
 		t.Error("something is left once both are settled")
 	}
 }

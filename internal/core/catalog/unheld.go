@@ -41,8 +41,8 @@ func DisownStep(h *wire.BackupHold) *wire.BackupStep {
 }
 
 // Disown is for a state that a takeover has loaded, and is about to log.
-func (c *Catalog) Disown(unheld []*wire.BackupHold) {
+func (off *Offline) Disown(unheld []*wire.BackupHold) {
 	for _, h := range unheld {
-		c.takeBackupStep(DisownStep(h))
+		off.applier.takeBackupStep(DisownStep(h))
 	}
 }

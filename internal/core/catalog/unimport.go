@@ -25,18 +25,18 @@ func (l *ledger) undone(table TableID) bool {
 	return ok && e.table == table
 }
 
-func (c *Catalog) idToUndo(req *tampv1.ImportRequest) TableID {
-	return cmp.Or(TableID(req.GetId()), c.droppedIDs.last(req.GetTable()))
+func (ts *tableSet) idToUndo(req *tampv1.ImportRequest) TableID {
+	return cmp.Or(TableID(req.GetId()), ts.droppedIDs.last(req.GetTable()))
 }
 
 // judgeUndo returns a refusal, or the table as it is.
-func (c *Catalog) judgeUndo(req *tampv1.ImportRequest) *wire.Outcome {
+func (ts *tableSet) judgeUndo(req *tampv1.ImportRequest) *wire.Outcome {
 	name := req.GetTable()
-	id := c.idToUndo(req)
-	if c.ledger.undone(id) {
+	id := ts.idToUndo(req)
+	if ts.ledger.undone(id) {
 		return &wire.Outcome{Table: &tampv1.Table{Id: uint64(id), Spec: &tampv1.TableSpec{Name: name}}}
 	}
-	t := c.Table(name)
+	t := ts.Table(name)
 	if t == nil || t.state.TableID != TableID(req.GetId()) {
 		return noTable(name)
 	}
@@ -46,7 +46,7 @@ func (c *Catalog) judgeUndo(req *tampv1.ImportRequest) *wire.Outcome {
 		use = "it has been written to"
 	case t.state.Size.Runs != t.state.ImportedRuns || t.state.Garbage.Last() > 0 || t.state.Kept.Files > 0 || t.Tidying():
 		use = "some of its files have been merged or removed"
-	case len(t.state.Deletions.GetOpen()) > 0 && (req.GetDryRun() || c.Level() >= wire.Level4):
+	case len(t.state.Deletions.GetOpen()) > 0 && (req.GetDryRun() || ts.Level() >= wire.Level4):
 		use = `a deletion is open, and its rows would stay in the objects; if that is meant, first cancel it with "tamp table deletions --cancel"`
 	case t.overtook(req):
 		use = "another import has added to it meanwhile"
@@ -61,14 +61,14 @@ func (c *Catalog) judgeUndo(req *tampv1.ImportRequest) *wire.Outcome {
 }
 
 // undoImport takes a table that judgeUndo has passed.
-func (c *Catalog) undoImport(tbl *tampv1.Table) *wire.Outcome {
-	if id := tbl.GetId(); !c.ledger.undone(TableID(id)) {
-		t := c.table(TableID(id))
-		c.ledger.set(undoMark(TableID(id)), ledgerEntry{table: TableID(id)})
-		c.touch(t)
-		c.discardList(&t.state.RunList) // So that the drop finds no file to make garbage of.
-		c.setSize(t, table.Size{}, 0)
-		c.dropTable(&tampv1.DropTableRequest{Table: t.state.Spec.GetName(), Id: id})
+func (ap *applier) undoImport(tbl *tampv1.Table) *wire.Outcome {
+	if id := tbl.GetId(); !ap.tables.ledger.undone(TableID(id)) {
+		t := ap.tables.table(TableID(id))
+		ap.tables.ledger.set(undoMark(TableID(id)), ledgerEntry{table: TableID(id)})
+		ap.touch(t)
+		ap.tables.discardList(&t.state.RunList) // So that the drop finds no file to make garbage of.
+		ap.tables.setSize(t, table.Size{}, 0)
+		ap.dropTable(&tampv1.DropTableRequest{Table: t.state.Spec.GetName(), Id: id})
 	}
 	return &wire.Outcome{Table: tbl}
 }

@@ -16,10 +16,10 @@ const releaseUnneededFiles = 4096
 
 func init() {
 	register[*wire.Command_ReleaseUnneeded]((*wire.Command).GetReleaseUnneeded, command[*tampv1.ReleaseUnneededRequest]{
-		gate:  (*Catalog).RefuseWrite,
-		check: unchecked[*tampv1.ReleaseUnneededRequest], tableID: (*tampv1.ReleaseUnneededRequest).GetId, apply: (*Catalog).releaseUnneeded,
-		needs: func(c *Catalog, req *tampv1.ReleaseUnneededRequest) {
-			if t := c.table(TableID(req.GetId())); t != nil {
+		gate:  (*shardState).RefuseWrite,
+		check: unchecked[*tampv1.ReleaseUnneededRequest], tableID: (*tampv1.ReleaseUnneededRequest).GetId, apply: (*applier).releaseUnneeded,
+		needs: func(la *lookahead, req *tampv1.ReleaseUnneededRequest) {
+			if t := la.tables.table(TableID(req.GetId())); t != nil {
 				t.state.UnneededLog.NeedsOfCollect(min(req.GetThrough(), t.state.UnneededLog.Collected()+releaseUnneededFiles))
 			}
 		},
@@ -27,30 +27,30 @@ func init() {
 }
 
 // keepUnneeded keeps the imported objects of a garbage record that was collected.
-func (c *Catalog) keepUnneeded(t *Table, record garbage.Record) {
+func (ts *tableSet) keepUnneeded(t *Table, record garbage.Record) {
 	var files uint64
-	c.buf = garbage.AppendHead(c.buf[:0], record)
+	ts.buf = garbage.AppendHead(ts.buf[:0], record)
 	for from, path := range record.Files {
 		if from == table.ImportedOrigin {
-			c.buf, files = garbage.AppendFile(c.buf, from, path), files+1
+			ts.buf, files = garbage.AppendFile(ts.buf, from, path), files+1
 		}
 	}
 	if files > 0 {
-		t.state.UnneededLog.Append(c.buf, files, record.Bytes)
-		c.withUnneeded.Insert(t.state.TableID)
+		t.state.UnneededLog.Append(ts.buf, files, record.Bytes)
+		ts.withUnneeded.Insert(t.state.TableID)
 	}
 }
 
 // releaseUnneeded keeps each record's successor, which may have gone missing since it was checked.
-func (c *Catalog) releaseUnneeded(req *tampv1.ReleaseUnneededRequest) *wire.Outcome {
-	t := c.table(TableID(req.GetId()))
+func (ap *applier) releaseUnneeded(req *tampv1.ReleaseUnneededRequest) *wire.Outcome {
+	t := ap.tables.table(TableID(req.GetId()))
 	if t == nil {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table with id %d", req.GetId())
 	}
 	if req.GetThrough() > t.state.UnneededLog.Last() {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "no list of table %d's unneeded objects reaches %d: list them again", t.state.TableID, req.GetThrough())
 	}
-	c.touch(t)
+	ap.touch(t)
 	through, files := t.state.UnneededLog.Collected(), uint64(0)
 	if through < req.GetThrough() {
 		t.state.UnneededLog.Packed(func(number uint64, body string) bool {
@@ -63,23 +63,23 @@ func (c *Catalog) releaseUnneeded(req *tampv1.ReleaseUnneededRequest) *wire.Outc
 		for _, path := range record.Files {
 			names = garbage.AppendFile(names, table.ReleasedOrigin, path)
 		}
-		c.addGarbage(t, names, record.CountFiles(), 0, record.By) // Their sizes are not kept.
+		ap.addGarbage(t, names, record.CountFiles(), 0, record.By) // Their sizes are not kept.
 	})
-	if files > 0 && len(t.state.Deletions.GetEnded()) > 0 && c.Level() >= wire.Level4 {
+	if files > 0 && len(t.state.Deletions.GetEnded()) > 0 && ap.Level() >= wire.Level4 {
 		// They waited for these objects, and now wait for that garbage.
-		ended := c.changeDeletions(t).Ended
+		ended := ap.changeDeletions(t).Ended
 		for i := range ended {
 			ended[i] = copyOfDeletion(ended[i])
 			ended[i].LastGarbage = t.state.Garbage.Last()
 		}
 	}
 	if t.state.UnneededLog.Totals().Files == 0 {
-		c.withUnneeded.Delete(t.state.TableID)
+		ap.tables.withUnneeded.Delete(t.state.TableID)
 	}
 	return &wire.Outcome{Table: t.Info(), Unfinished: through < req.GetThrough()}
 }
 
 // WithUnneeded yields the tables with higher ids that have unneeded objects, dropped ones too, by rising id.
-func (c *Catalog) WithUnneeded(after TableID) func(yield func(*Table) bool) {
-	return c.tablesOf(&c.withUnneeded, after)
+func (rd *Reader) WithUnneeded(after TableID) func(yield func(*Table) bool) {
+	return rd.ahead.tablesOf(&rd.tables.withUnneeded, after)
 }

@@ -16,14 +16,14 @@ func TestAPackedFileThatAMergeHasMovedIsDueToBeCopiedOut(t *testing.T) {
 	}
 	c.send(request, 0)
 	due := func() int {
-		starts, _ := rewrite.NewUnpackWalk().Step(c.Table("t").Image(), c.AgeMs()-1, 1000)
+		starts, _ := rewrite.NewUnpackWalk().Step(c.Reader().Table("t").Image(), c.Reader().AgeMs()-1, 1000)
 		return len(starts)
 	}
-	if c.Table("t").Info().GetRuns() != 2 || due() != 0 {
-		t.Fatalf("before the merge, %d runs are due in %v", due(), c.Table("t").Info())
+	if c.Reader().Table("t").Info().GetRuns() != 2 || due() != 0 {
+		t.Fatalf("before the merge, %d runs are due in %v", due(), c.Reader().Table("t").Info())
 	}
-	applyLines(t, c.Catalog, fmt.Sprintf(`merge_step {table: %d positions: [1, 2] round {}}`, c.Table("t").ID()))
-	if c.Table("t").Info().GetRuns() != 1 || due() != 1 {
-		t.Errorf("after the merge, %d runs are due in %v", due(), c.Table("t").Info())
+	applyLines(t, c.Catalog, fmt.Sprintf(`merge_step {table: %d positions: [1, 2] round {}}`, c.Reader().Table("t").ID()))
+	if c.Reader().Table("t").Info().GetRuns() != 1 || due() != 1 {
+		t.Errorf("after the merge, %d runs are due in %v", due(), c.Reader().Table("t").Info())
 	}
 }

@@ -11,7 +11,7 @@ import (
 //
 // The revocation of a credential and the cancelling of a deletion are not refused, since they prevent harm even if they
 // hold only in this cluster. Their callers hear that the outcome is unknown.
-func (c *Catalog) refuseUnsaveable(cmd *wire.Command) *wire.Outcome {
+func (ap *applier) refuseUnsaveable(cmd *wire.Command) *wire.Outcome {
 	switch op := cmd.GetOp().(type) {
 	case *wire.Command_DeleteRows, *wire.Command_BeginEdition:
 	case *wire.Command_AlterTable:
@@ -21,8 +21,8 @@ func (c *Catalog) refuseUnsaveable(cmd *wire.Command) *wire.Outcome {
 	default:
 		return nil
 	}
-	if c.Level() < wire.Level5 || !c.HasStore() || c.chain.MayShip() || c.chain.Phase() == chainstate.Migrating && c.chain.GetHeldUp() == "" {
+	if ap.Level() < wire.Level5 || !ap.HasStore() || ap.history.chain.MayShip() || ap.history.chain.Phase() == chainstate.Migrating && ap.history.chain.GetHeldUp() == "" {
 		return nil
 	}
-	return c.refusalOfPhase()
+	return ap.refusalOfPhase()
 }

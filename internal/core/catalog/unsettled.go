@@ -49,7 +49,7 @@ func (u *unsettledIngests) withoutIngests() *wire.Unsettled {
 	return &wire.Unsettled{Count: u.count, Hash: u.hash, Settled: u.settled, Links: u.links, Epochs: u.epochs}
 }
 
-func (u *unsettledIngests) load(_ *Catalog, saved []byte) error {
+func (u *unsettledIngests) load(_ *shardState, saved []byte) error {
 	m := &wire.Unsettled{}
 	err := m.UnmarshalVT(saved)
 	*u = unsettledIngests{ingestLog{}, m.Count, m.Hash, m.Settled, m.Links, m.Epochs}
@@ -66,7 +66,7 @@ func (u *unsettledIngests) digest(d *digests) uint64 {
 	return table.Mix(d.hash(u.withoutIngests()), u.ingests.digest())
 }
 
-func (*unsettledIngests) check(*Catalog) error { return nil }
+func (*unsettledIngests) check(*shardState) error { return nil }
 
 // epochsNow returns a copy of the epochs, of which the last is up to date.
 func (u *unsettledIngests) epochsNow() []*wire.IngestsOfEpoch {
@@ -85,9 +85,9 @@ func (u *unsettledIngests) lastIsIn(epoch *wire.Epoch) bool {
 }
 
 // rememberIngest precedes the commit of an ingest, or of the salvaged copy of an original.
-func (c *Catalog) rememberIngest(t *Table, req *wire.Result, from Origin, original *wire.Ingest) {
-	u, epoch := unsettled.of(c), c.chain.GetEpoch()
-	if !c.HasStore() || req.Runs == "" && req.Producer == "" && req.Rare.GetReplace() == nil {
+func (hist *shardHistory) rememberIngest(t *Table, req *wire.Result, from Origin, original *wire.Ingest) {
+	u, epoch := unsettled.of(hist.parts), hist.chain.GetEpoch()
+	if !hist.HasStore() || req.Runs == "" && req.Producer == "" && req.Rare.GetReplace() == nil {
 		return
 	}
 	id, firstEpoch, firstCount := table.Mix(uint64(from.Incarnation), from.Counter), epoch.GetFirstCounter(), u.count+1
@@ -96,12 +96,12 @@ func (c *Catalog) rememberIngest(t *Table, req *wire.Result, from Origin, origin
 	}
 	// Under a token of an earlier epoch it is acknowledged only once it is settled, so no takeover leaves it out.
 	if from.Counter < epoch.GetFirstCounter() {
-		c.knowIngests(from.Counter, id)
+		hist.knowIngests(from.Counter, id)
 		return
 	}
 	if !u.lastIsIn(epoch) {
 		if u.epochs = u.epochsNow(); len(u.epochs) == maxIngestEpochs {
-			c.forgetIngests(u.epochs[0].FirstCounter)
+			hist.forgetIngests(u.epochs[0].FirstCounter)
 			u.epochs = u.epochs[1:]
 		}
 		u.epochs = append(u.epochs, &wire.IngestsOfEpoch{FirstCounter: epoch.GetFirstCounter()})
@@ -110,44 +110,44 @@ func (c *Catalog) rememberIngest(t *Table, req *wire.Result, from Origin, origin
 	if u.ingests.bytes < maxUnsettledBytes {
 		runs := unsafe.Slice(unsafe.StringData(req.Runs), len(req.Runs))
 		u.ingests.add(&wire.Ingest{
-			Id: id, Table: uint64(t.state.TableID), Incarnation: from.Incarnation, Counter: from.Counter, Runs: runs, Producer: req.Producer, InputsHash: c.keptHashOf(req),
+			Id: id, Table: uint64(t.state.TableID), Incarnation: from.Incarnation, Counter: from.Counter, Runs: runs, Producer: req.Producer, InputsHash: hist.keptHashOf(req),
 			Sequence: req.Sequence, From: req.FromOffset(), Replaced: req.Rare.GetReplace().GetCells(), WritesBefore: t.state.WritesSum, Count: u.count, Hash: u.hash,
-			FirstEpoch: firstEpoch, FirstCount: firstCount, ImportedRuns: c.importsBeforeIngest(t), AfterDeletion: t.state.Deletions.GetLastRequest(),
+			FirstEpoch: firstEpoch, FirstCount: firstCount, ImportedRuns: hist.importsBeforeIngest(t), AfterDeletion: t.state.Deletions.GetLastRequest(),
 		})
 	}
 }
 
 // ingestsAtCut ends the entry that names a link.
-func (c *Catalog) ingestsAtCut() {
-	u := unsettled.of(c)
+func (hist *shardHistory) ingestsAtCut() {
+	u := unsettled.of(hist.parts)
 	if n := len(u.links); u.count > u.settled && (n == 0 || u.count > u.links[n-1].Count) {
-		u.links = append(slices.Clip(u.links[:min(n, maxUnsettledLinks-1)]), &wire.IngestsOfLink{Link: c.chain.GetNamed(), Count: u.count, Hash: u.hash})
+		u.links = append(slices.Clip(u.links[:min(n, maxUnsettledLinks-1)]), &wire.IngestsOfLink{Link: hist.chain.GetNamed(), Count: u.count, Hash: u.hash})
 	}
 }
 
-func (c *Catalog) ingestsAtSettle() {
-	u, before := unsettled.of(c), unsettled.of(c).settled
+func (hist *shardHistory) ingestsAtSettle() {
+	u, before := unsettled.of(hist.parts), unsettled.of(hist.parts).settled
 	var hash uint64
-	for len(u.links) > 0 && c.chain.IsSettled(u.links[0].Link) {
+	for len(u.links) > 0 && hist.chain.IsSettled(u.links[0].Link) {
 		u.settled, hash, u.links = u.links[0].Count, u.links[0].Hash, u.links[1:]
 	}
 	if u.settled == before {
 		return
 	}
-	c.knowLateIngests(before, u.settled)
+	hist.knowLateIngests(before, u.settled)
 	u.ingests.dropThrough(u.settled)
 	// After a cold start the log may end with entries that no other copy of the shard has committed.
-	if u.lastIsIn(c.chain.GetEpoch()) {
+	if u.lastIsIn(hist.chain.GetEpoch()) {
 		u.epochs = slices.Clone(u.epochs)
-		u.epochs[len(u.epochs)-1] = &wire.IngestsOfEpoch{FirstCounter: c.chain.GetEpoch().GetFirstCounter(), Settled: u.settled, SettledHash: hash}
+		u.epochs[len(u.epochs)-1] = &wire.IngestsOfEpoch{FirstCounter: hist.chain.GetEpoch().GetFirstCounter(), Settled: u.settled, SettledHash: hash}
 	}
 }
 
 // epochsInALink is epochsNow for a state that a link ends with. That link has all the ingests of the present epoch.
-func (c *Catalog) epochsInALink() []*wire.IngestsOfEpoch {
-	u := unsettled.of(c)
+func (hist *shardHistory) epochsInALink() []*wire.IngestsOfEpoch {
+	u := unsettled.of(hist.parts)
 	epochs := u.epochsNow()
-	if u.lastIsIn(c.chain.GetEpoch()) {
+	if u.lastIsIn(hist.chain.GetEpoch()) {
 		last := epochs[len(epochs)-1]
 		last.Settled, last.SettledHash = u.count, u.hash
 	}

@@ -20,8 +20,8 @@ func (c *backedUp) ship() {
 // lostTo returns the counters of the ingests that an adoption of a head lists, and how many more it counts.
 func (c *backedUp) lostTo(t *testing.T, head *backedUp) (counters []uint64, unlisted uint64) {
 	adopted := reloaded(t, head.Catalog)
-	adopted.inheritLost(reloaded(t, c.Catalog))
-	lost := salvage.get(reloaded(t, adopted))
+	adopted.applier.inheritLost(reloaded(t, c.Catalog))
+	lost := salvage.get(reloaded(t, adopted).state.parts)
 	for _, list := range lost.GetLists() {
 		for _, in := range list.Ingests {
 			counters = append(counters, in.Counter)
@@ -98,7 +98,7 @@ func TestAStaleCopyListsNothingThatItsOriginalHasSinceDeleted(t *testing.T) {
 		} else {
 			original.do(original.beginIngest(1))
 		}
-		if shared := unsettled.of(stale.Catalog).sharedWith(original.epochsInALink()); shared != 1 {
+		if shared := unsettled.of(stale.state.parts).sharedWith(original.state.history.epochsInALink()); shared != 1 {
 			t.Errorf("an original that stops (%t) shares %d ingests with its copy", stops, shared)
 		}
 	}
@@ -112,9 +112,9 @@ func TestAStaleCopyListsNothingThatAnAdoptedHeadHad(t *testing.T) {
 	stale := original.fork(t)
 	original.do(original.beginIngest(1))
 	heir := original.fork(t)
-	heir.inheritLost(stale.fork(t).Catalog)
+	heir.applier.inheritLost(stale.fork(t).Catalog)
 	heir.do(heir.coldStart(2))
-	if shared := unsettled.of(stale.Catalog).sharedWith(heir.fork(t).epochsInALink()); shared != 1 {
+	if shared := unsettled.of(stale.state.parts).sharedWith(heir.fork(t).state.history.epochsInALink()); shared != 1 {
 		t.Errorf("the heir of its original shares %d ingests with a copy", shared)
 	}
 }
@@ -139,11 +139,11 @@ func TestIngestsPastTheBoundAreCountedAndALinkForgetsAll(t *testing.T) {
 		}
 	}
 	got, unlisted := c.lostTo(t, head)
-	if u := unsettled.of(c.Catalog); unlisted == 0 || len(got)+int(unlisted) != ingests || u.ingests.bytes > maxUnsettledBytes+rules.MaxCommandBytes {
+	if u := unsettled.of(c.state.parts); unlisted == 0 || len(got)+int(unlisted) != ingests || u.ingests.bytes > maxUnsettledBytes+rules.MaxCommandBytes {
 		t.Errorf("%d are listed and %d counted, in %d bytes", len(got), unlisted, u.ingests.bytes)
 	}
 	c.settle()
-	if u := unsettled.of(c.Catalog); len(u.ingests.chunks)+u.ingests.bytes+len(u.links) > 0 {
+	if u := unsettled.of(c.state.parts); len(u.ingests.chunks)+u.ingests.bytes+len(u.links) > 0 {
 		t.Errorf("after a settled link, %d ingests and %d links are remembered", len(u.ingests.unpacked()), len(u.links))
 	}
 }

@@ -35,7 +35,7 @@ func unpackVerdicts(item string) *[verdictsPerPage]verdict {
 	return verdicts
 }
 
-func (c *Catalog) needsOfToken(token wire.Token) { c.verdicts.lookUp(token.Counter) }
+func (lb *leaseBook) needsOfToken(token wire.Token) { lb.verdicts.lookUp(token.Counter) }
 
 func (m *verdictMemory) isCold(counter uint64) bool {
 	number, _ := verdictSlot(counter)
@@ -83,23 +83,23 @@ func (m *verdictMemory) save(work int) int {
 }
 
 // shedVerdicts lets go of the saved pages that need not stay in memory.
-func (c *Catalog) shedVerdicts() {
-	m, attempted := &c.verdicts, map[uint64]bool{}
+func (st *Storage) shedVerdicts() {
+	m, attempted := &st.leases.verdicts, map[uint64]bool{}
 	note := func(j *Job) {
 		for _, counter := range j.Trouble.GetCounters() {
 			number, _ := verdictSlot(counter)
 			attempted[number] = true
 		}
 	}
-	for _, j := range c.waiting {
+	for _, j := range st.jobs.waiting {
 		note(j)
 	}
-	for l := range c.leases.all {
+	for l := range st.leases.open.all {
 		if l.job != nil {
 			note(l.job)
 		}
 	}
-	firstOfBlocks, _ := verdictSlot(c.blocks.oldestBlock())
+	firstOfBlocks, _ := verdictSlot(st.leases.blocks.oldestBlock())
 	slices.Sort(m.spare)
 	m.spare = slices.DeleteFunc(slices.Compact(m.spare), func(number uint64) bool {
 		p := m.page(number)
@@ -148,8 +148,8 @@ func (w *snapshotWriter) verdicts(pages []verdictPage, view pager.View, isRoot b
 	}
 }
 
-func (c *Catalog) loadVerdicts(r *snapshotReader) error {
-	m, saved := &c.verdicts, &wire.SavedVerdicts{}
+func (lb *leaseBook) loadVerdicts(r *snapshotReader) error {
+	m, saved := &lb.verdicts, &wire.SavedVerdicts{}
 	r.message(saved)
 	words, stored := saved.GetWords(), string(saved.GetStored())
 	short := r.isRoot && len(stored) <= segment.RefBytes || !r.isRoot && len(words) != 2*verdictsPerPage

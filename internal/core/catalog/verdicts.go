@@ -65,7 +65,7 @@ func wholeFingerprint(req *wire.Result) uint64 {
 
 // answerTo returns what a result hears whose token has closed, or nil if that is the token's own outcome.
 // To say "already committed" or "duplicate" of another result than the one that was judged would lose its rows.
-func (c *Catalog) answerTo(v verdict, req *wire.Result) *wire.Outcome {
+func (ap *applier) answerTo(v verdict, req *wire.Result) *wire.Outcome {
 	switch end := v.end(); {
 	case end != endCommitted && end != endDuplicate, v.fingerprint == wholeFingerprint(req):
 		return nil
@@ -75,7 +75,7 @@ func (c *Catalog) answerTo(v verdict, req *wire.Result) *wire.Outcome {
 		return invalid("the token was already committed with another result: begin another ingest")
 	case v.fingerprint == 0 && req.Producer == "": // Another attempt committed the job.
 		return nil
-	case v.fingerprint == 0 && c.repeatsCommit(req): // From level 1.
+	case v.fingerprint == 0 && ap.tables.repeatsCommit(req): // From level 1.
 		return nil
 	}
 	return verdictOutcome(tampv1.VerdictKind_VERDICT_KIND_LATE, 0, "the ingest ended when it repeated a sequence: begin another")

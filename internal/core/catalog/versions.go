@@ -12,11 +12,11 @@ import "github.com/quarrystone/tamp/internal/wire"
 // The least skip is 49 days of a thousand versions a second. With an incarnation's 32 bits, each is under 2^41.
 const leastVersionSkip, versionSkipShift = 1 << 32, 8
 
-func (c *Catalog) versionFloor() (floor Version) {
-	if len(c.incarnations) == 1 || c.Level() < wire.Level4 {
+func (ap *applier) versionFloor() (floor Version) {
+	if len(ap.incarnations) == 1 || ap.Level() < wire.Level4 {
 		return 0
 	}
-	for _, incarnation := range c.incarnations[1:] {
+	for _, incarnation := range ap.incarnations[1:] {
 		floor += leastVersionSkip + Version(incarnation)<<versionSkipShift
 	}
 	return floor
@@ -24,9 +24,9 @@ func (c *Catalog) versionFloor() (floor Version) {
 
 // raiseRewoundVersions follows a new incarnation. Other tables keep their versions until they change, but a rewind has
 // changed these before the floor was known.
-func (c *Catalog) raiseRewoundVersions() {
-	if floor := c.versionFloor(); floor > 0 && c.Recovery().GetRewound() != nil {
-		c.changeEachTable(func(t *Table) {
+func (ap *applier) raiseRewoundVersions() {
+	if floor := ap.versionFloor(); floor > 0 && ap.history.Recovery().GetRewound() != nil {
+		ap.changeEachTable(func(t *Table) {
 			if t.state.Version > 0 {
 				t.state.Version = max(t.state.Version, floor)
 			}

@@ -34,8 +34,8 @@ func (w *waste) advance(timeMs, memoryMs int64) {
 }
 
 // WastedTokens returns about how many remembered verdicts are of clients' tokens that committed nothing: in all, and of one owner.
-func (c *Catalog) WastedTokens(owner uint64) (all, ofOwner int) {
-	w := &c.waste
+func (rd *Reader) WastedTokens(owner uint64) (all, ofOwner int) {
+	w := &rd.leases.waste
 	return w.recent.all + w.earlier.all, w.recent.byOwner[owner] + w.earlier.byOwner[owner]
 }
 

@@ -21,81 +21,83 @@ const (
 )
 
 // Work estimates what it would take to apply a command now.
-func (c *Catalog) Work(cmd *wire.Command) int {
+func (la *lookahead) Work(cmd *wire.Command) int {
 	if result := cmd.GetResult(); result != "" {
-		return c.WorkOfResult(result)
+		return la.WorkOfResult(result)
 	}
 	if k := kindOf(cmd); k.work != nil {
-		return 1 + k.work(c, cmd)
+		return 1 + k.work(la, cmd)
 	}
 	return 1
 }
 
 // WorkOfResult is Work for a packed result.
-func (c *Catalog) WorkOfResult(packed string) int { return rules.Work(packed) + c.workOfResult(packed) }
-
-func (c *Catalog) workOfGrant(g *wire.Grant) int {
-	return c.workOfRound(g.GetTable(), Cell{Partition: g.GetPartition(), Window: g.GetWindow()}, g.GetPositions(), g.GetRound())
+func (la *lookahead) WorkOfResult(packed string) int {
+	return rules.Work(packed) + la.workOfResult(packed)
 }
 
-func (c *Catalog) workOfMergeStep(step *wire.MergeStep) int {
+func (la *lookahead) workOfGrant(g *wire.Grant) int {
+	return la.workOfRound(g.GetTable(), Cell{Partition: g.GetPartition(), Window: g.GetWindow()}, g.GetPositions(), g.GetRound())
+}
+
+func (la *lookahead) workOfMergeStep(step *wire.MergeStep) int {
 	cell, positions := Cell{Partition: step.GetPartition(), Window: step.GetWindow()}, step.GetPositions()
-	if m := c.Merge(JobID(step.GetMerge())); m != nil {
+	if m := la.jobs.Merge(JobID(step.GetMerge())); m != nil {
 		cell, positions = m.Span().Cell, m.saved.GetPositions()
 	}
-	return c.workOfRound(step.GetTable(), cell, positions, step.GetRound())
+	return la.workOfRound(step.GetTable(), cell, positions, step.GetRound())
 }
 
-func (c *Catalog) workOfNarrow(req *wire.Narrow) int {
-	if j := c.waiting[JobID(req.GetJob())]; j != nil && j.merge != nil {
+func (la *lookahead) workOfNarrow(req *wire.Narrow) int {
+	if j := la.jobs.waiting[JobID(req.GetJob())]; j != nil && j.merge != nil {
 		return workToUnpack(j.merge.Runs())
 	}
 	return 0
 }
 
 // workOnJobs is the work of a request that may visit each job of its table.
-func workOnJobs[R rules.Named](c *Catalog, req R) int {
-	if t := c.Table(req.GetTable()); t != nil {
+func workOnJobs[R rules.Named](la *lookahead, req R) int {
+	if t := la.tables.Table(req.GetTable()); t != nil {
 		return len(t.jobList) / jobsPerWork
 	}
 	return 0
 }
 
-func (c *Catalog) workOfAlter(req *tampv1.AlterTableRequest) int {
+func (la *lookahead) workOfAlter(req *tampv1.AlterTableRequest) int {
 	if req.GetFormatOptions() != "" {
-		return workOnJobs(c, req) + c.workToCloseIngests(req.GetTable())
+		return workOnJobs(la, req) + la.workToCloseIngests(req.GetTable())
 	}
-	return workOnJobs(c, req)
+	return workOnJobs(la, req)
 }
 
-func (c *Catalog) workOfDrop(req *tampv1.DropTableRequest) int {
-	return workOnJobs(c, req) + c.workToCloseIngests(req.GetTable())
+func (la *lookahead) workOfDrop(req *tampv1.DropTableRequest) int {
+	return workOnJobs(la, req) + la.workToCloseIngests(req.GetTable())
 }
 
-func (c *Catalog) workToCloseIngests(table string) int {
-	if c.Table(table) == nil {
+func (la *lookahead) workToCloseIngests(table string) int {
+	if la.tables.Table(table) == nil {
 		return 0
 	}
-	return c.OpenLeases() / leasesPerWork
+	return la.leases.OpenLeases() / leasesPerWork
 }
 
 // HiddenWork returns what the last entry cost beyond its size.
-func (c *Catalog) HiddenWork() int { return c.hiddenWork }
+func (rd *Reader) HiddenWork() int { return rd.hiddenWork }
 
 // TriedWork returns what all tries of replacements' needs have cost. Each reads as much as its apply will.
-func (c *Catalog) TriedWork() int { return c.triedWork }
+func (rd *Reader) TriedWork() int { return rd.triedWork }
 
-func (c *Catalog) workOfResult(packed string) int {
+func (la *lookahead) workOfResult(packed string) int {
 	token := wire.TokenOfResult(packed)
 	id := token.Table
-	if l := c.leases.find(token.Counter); l != nil && l.job != nil {
+	if l := la.leases.open.find(token.Counter); l != nil && l.job != nil {
 		if l.job.merge == nil {
 			return 0
 		}
 		if l.job.Slice() != nil {
 			return l.job.workOfSlice()
 		}
-		return workToEdit(l.table.Around(c.spanChangedBy(l.job), 0, nil))
+		return workToEdit(l.table.Around(la.spanChangedBy(l.job), 0, nil))
 	} else if l != nil {
 		id = l.table.state.TableID
 	}
@@ -104,7 +106,7 @@ func (c *Catalog) workOfResult(packed string) int {
 	if result.Rare == nil {
 		return 0
 	}
-	t := c.table(id)
+	t := la.tables.table(id)
 	if t == nil {
 		return 0
 	}
@@ -126,8 +128,8 @@ func (t *Table) mostWorkToScan(cells *tampv1.Cells) int {
 	return scan.work()
 }
 
-func (c *Catalog) workOfRound(table uint64, cell Cell, positions []uint64, round *wire.MergeRound) int {
-	t := c.table(TableID(table))
+func (la *lookahead) workOfRound(table uint64, cell Cell, positions []uint64, round *wire.MergeRound) int {
+	t := la.tables.table(TableID(table))
 	if t == nil || len(positions) == 0 || round == nil {
 		return 0
 	}

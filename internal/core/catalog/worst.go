@@ -22,33 +22,33 @@ func rankOf(t *Table) table.TimedID {
 	return table.TimedID{TimeMs: -int64(t.Backlog()), ID: uint64(t.state.TableID)}
 }
 
-func (c *Catalog) rank(t *Table) {
+func (ts *tableSet) rank(t *Table) {
 	if next := rankOf(t); next != t.ranked {
-		c.ranking.Delete(t.ranked)
+		ts.ranking.Delete(t.ranked)
 		if t.ranked = next; next != (table.TimedID{}) {
-			c.ranking.Set(next)
+			ts.ranking.Set(next)
 		}
 	}
 }
 
 // Worst returns the tables with the largest backlogs, in bounded time.
-func (c *Catalog) Worst() (worst []*tampv1.Table) {
-	c.visitChanged()
-	c.ranking.Scan(func(key table.TimedID) bool {
-		worst = append(worst, c.peek(TableID(key.ID)).Status())
+func (rd *Reader) Worst() (worst []*tampv1.Table) {
+	rd.storage.visitChanged()
+	rd.tables.ranking.Scan(func(key table.TimedID) bool {
+		worst = append(worst, rd.tables.peek(TableID(key.ID)).Status())
 		return len(worst) < WorstTables
 	})
 	return worst
 }
 
 // countTroubled keeps the index of jobs that have gone wrong, so that status need not look at the sound ones.
-func (c *Catalog) countTroubled(j *Job, n int64) {
+func (jb *jobBoard) countTroubled(j *Job, n int64) {
 	setbacks := j.Trouble.GetFailures() + j.Trouble.GetOutages()
 	if n := j.Trouble.GetInterruptions(); n >= failingAfter {
 		setbacks += n
 	}
 	if setbacks >= failingAfter || j.Trouble.GetSuspected() {
-		c.failingJobs += n
+		jb.failingJobs += n
 	}
 	switch {
 	case setbacks == 0:
@@ -56,10 +56,10 @@ func (c *Catalog) countTroubled(j *Job, n int64) {
 		if j.Table.troubled == nil {
 			j.Table.troubled = &btree.Map[JobID, *Job]{}
 		}
-		c.troubled.Set(j.ID, j)
+		jb.troubled.Set(j.ID, j)
 		j.Table.troubled.Set(j.ID, j)
 	default:
-		c.troubled.Delete(j.ID)
+		jb.troubled.Delete(j.ID)
 		j.Table.troubled.Delete(j.ID)
 	}
 }

@@ -43,7 +43,7 @@ func BenchmarkJob(b *testing.B) {
 	var serial time.Duration
 	var running [2][]*wire.Command
 	claim := &wire.Claim{Poll: &tampv1.PollRequest{Formats: []string{"f"}}}
-	for turn := 0; r.catalog.OpenLeases() > 0 || turn == 0; turn++ {
+	for turn := 0; r.catalog.Reader().OpenLeases() > 0 || turn == 0; turn++ {
 		start := time.Now()
 		r.SetTime(r.now)
 		entry := &wire.Entry{Commands: running[turn%2]}

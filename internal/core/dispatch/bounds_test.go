@@ -64,7 +64,7 @@ func TestANewLeaderScansNoFurtherThanItsWorkersNeed(t *testing.T) {
 	for r.looking() {
 		r.SetTime(r.now)
 	}
-	if !r.Queued(r.catalog.Table("t")) {
+	if !r.Queued(r.catalog.Reader().Table("t")) {
 		t.Error("a small table's job was not found")
 	}
 	for range cells + 1 {
@@ -105,7 +105,7 @@ func TestWritersWaitForNoCellThatTheLeaderHasForgotten(t *testing.T) {
 
 // missedMerge tries every rule on every cell, with nothing that the leader knows.
 func (r *rig) missedMerge() error {
-	for of := range r.catalog.TablesAfter(0) {
+	for of := range r.catalog.Reader().TablesAfter(0) {
 		var cells []*cell
 		t := &table{Table: of, format: r.formatOf(of), cells: newCells()}
 		for run := range of.Runs {
@@ -156,7 +156,7 @@ func TestALeaderWithTinyBoundsMissesNoMerge(t *testing.T) {
 				r.pass(time.Duration(random.IntN(20_000)) * time.Millisecond)
 			case n < 86:
 				end := r.forbidStalls()
-				r.Explain(r.catalog.Table("t"))
+				r.Explain(r.catalog.Reader().Table("t"))
 				end()
 			case n < 88:
 				r.reload()
@@ -207,15 +207,15 @@ func TestALeaderForgetsReadyCellsAndFindsThemAgain(t *testing.T) {
 		}
 		status := &tampv1.ShardStatus{}
 		r.Offers()
-		if r.DescribeReady(status); status.ReadyJobs != cells || r.bytesBehind(r.catalog.Table("t")) != uint64(10*cells/tables) {
-			t.Errorf("in %d tables, status counts %d jobs, and admission %d bytes", tables, status.ReadyJobs, r.bytesBehind(r.catalog.Table("t")))
+		if r.DescribeReady(status); status.ReadyJobs != cells || r.bytesBehind(r.catalog.Reader().Table("t")) != uint64(10*cells/tables) {
+			t.Errorf("in %d tables, status counts %d jobs, and admission %d bytes", tables, status.ReadyJobs, r.bytesBehind(r.catalog.Reader().Table("t")))
 		}
 		for range cells {
 			r.merge(r.start())
 			r.SetTime(r.now + 100*time.Millisecond)
 			r.mustKeep(250, 40)
 		}
-		if r.drain(); r.catalog.Table("t").Backlog() > 0 || len(r.backlogs) > 0 || r.formats[0].ready != (workload{}) {
+		if r.drain(); r.catalog.Reader().Table("t").Backlog() > 0 || len(r.backlogs) > 0 || r.formats[0].ready != (workload{}) {
 			t.Errorf("in %d tables, %d backlogs and %+v are left", tables, len(r.backlogs), r.formats[0].ready)
 		}
 	}

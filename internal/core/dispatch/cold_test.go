@@ -17,12 +17,12 @@ import (
 func (r *rig) useDisk(random *rand.Rand) {
 	r.disk, r.shedder = segment.NewMemory(), random
 	r.disk.SegmentBytes = 1 << 10
-	r.catalog.UseDisk(segment.NewWriter(r.disk))
+	r.catalog.Storage().UseDisk(segment.NewWriter(r.disk))
 }
 
 // endReads ends the reads that were asked for, and reports whether there were any.
 func (r *rig) endReads() bool {
-	pager := r.catalog.Pager()
+	pager := r.catalog.Reader().Pager()
 	wanted := pager.TakeWanted()
 	for _, ref := range wanted {
 		pager.Arrived(ref, pager.View().Read(ref))
@@ -35,16 +35,16 @@ func (r *rig) shedAtRandom(mostSweeps int) {
 		return
 	}
 	for range r.shedder.IntN(mostSweeps + 1) {
-		r.catalog.KeepWithin(0)
-		r.catalog.ShedIdle()
-		r.catalog.ShedAtOnce(0)
+		r.catalog.Storage().KeepWithin(0)
+		r.catalog.Storage().ShedIdle()
+		r.catalog.Storage().ShedAtOnce(0)
 	}
 }
 
 func (r *rig) loadFor(entry *wire.Entry) {
 	for r.disk != nil {
 		reader, err := wire.ReadEntry(wire.EncodeEntry(entry))
-		if r.endReads(); err != nil || r.catalog.Ready(&reader) {
+		if r.endReads(); err != nil || r.catalog.Reader().Ready(&reader) {
 			return
 		}
 	}
@@ -52,9 +52,9 @@ func (r *rig) loadFor(entry *wire.Entry) {
 
 // forbidStalls returns the function that ends the ban.
 func (r *rig) forbidStalls() func() {
-	_, before := r.catalog.Pager().Counts()
+	_, before := r.catalog.Reader().Pager().Counts()
 	return func() {
-		if _, stalls := r.catalog.Pager().Counts(); stalls != before {
+		if _, stalls := r.catalog.Reader().Pager().Counts(); stalls != before {
 			r.Fatal("the leader waited for the disk")
 		}
 	}
@@ -69,17 +69,17 @@ func (r *rig) SetTime(now time.Duration) {
 func (r *rig) reload() {
 	var saved bytes.Buffer
 	var loaded *catalog.Catalog
-	_, err := r.catalog.Checkpoint().WriteTo(&saved)
+	_, err := r.catalog.Storage().Checkpoint().WriteTo(&saved)
 	if err == nil && r.disk == nil {
 		loaded, err = catalog.Load(&saved)
 	} else if err == nil {
 		loaded, err = catalog.Read(&saved, r.disk)
 	}
-	if err != nil || loaded.Digest() != r.catalog.Digest() {
+	if err != nil || loaded.Storage().Digest() != r.catalog.Storage().Digest() {
 		r.Fatalf("the checkpoint differs, or fails: %v", err)
 	}
 	now, bounds := r.now, r.bounds
-	r.Dispatcher = New(loaded)
+	r.Dispatcher, r.catalog = New(loaded), loaded
 	r.bounds = bounds
 	r.SetTime(now)
 	defer r.forbidStalls()()
@@ -100,7 +100,7 @@ func TestANewLeaderReadsOnlyTheCellsThatMayMerge(t *testing.T) {
 	}
 	r.pass(time.Millisecond)
 	jobs := r.drain()
-	if reads, _ := r.catalog.Pager().Counts(); jobs != 1 || reads > 60 {
+	if reads, _ := r.catalog.Reader().Pager().Counts(); jobs != 1 || reads > 60 {
 		t.Errorf("%d jobs took %d reads", jobs, reads)
 	}
 }
@@ -112,8 +112,8 @@ func TestACellThatIsBeingReadHoldsUpNoOther(t *testing.T) {
 		r.ingest("t", window, ones(10)...)
 	}
 	for range 3 {
-		r.catalog.ShedIdle()
-		r.catalog.ShedAtOnce(0)
+		r.catalog.Storage().ShedIdle()
+		r.catalog.Storage().ShedAtOnce(0)
 	}
 	r.ingest("t", 1000, ones(10)...)
 	r.ingest("other", 0, ones(10)...)
@@ -140,11 +140,11 @@ func TestAWorkerThatIsBackedOffIsNotSentAwayFromACellThatIsBeingRead(t *testing.
 	}
 	r.pass(headStart)
 	for range 3 {
-		r.catalog.ShedIdle()
-		r.catalog.ShedAtOnce(0)
+		r.catalog.Storage().ShedIdle()
+		r.catalog.Storage().ShedAtOnce(0)
 	}
 	for range failuresInARow {
-		r.failures.note(r.now, "", r.catalog.Table("t").ID(), catalog.AttemptEnd{Cause: failed})
+		r.failures.note(r.now, "", r.catalog.Reader().Table("t").ID(), catalog.AttemptEnd{Cause: failed})
 	}
 	for r.planOnce() != nil { // A few runs are always in memory.
 	}
@@ -174,15 +174,15 @@ func TestANewLeaderWakesNoTableThatOnlyWaitsForACutter(t *testing.T) {
 	r.useDisk(nil)
 	r.Follow()
 	for range 3 {
-		r.catalog.ShedIdle()
-		r.catalog.ShedAtOnce(0)
+		r.catalog.Storage().ShedIdle()
+		r.catalog.Storage().ShedAtOnce(0)
 	}
 	r.Lead()
 	for r.claimOnce(); r.walking; r.endReads() {
 		r.SetTime(r.now)
 	}
 	// Until the first claim, it expects a worker that cuts.
-	if awake := len(slices.Collect(r.catalog.AwakeTables)); awake > 500 {
+	if awake := len(slices.Collect(r.catalog.Reader().AwakeTables)); awake > 500 {
 		t.Errorf("%d tables are awake", awake)
 	}
 }

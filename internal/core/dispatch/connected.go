@@ -23,7 +23,8 @@ const (
 type connectedPools map[string]time.Duration
 
 // HearWorkers takes a door's news of the workers that are connected to it.
-func (d *Dispatcher) HearWorkers(kinds []*wire.WorkerKind) {
+func (d *Dispatcher) HearWorkers(node uint64, kinds []*wire.WorkerKind) {
+	d.hearSlots(node, kinds)
 	for _, kind := range kinds {
 		if i, found := d.findFormat(kind.GetFormat()); found && !catalog.Blocked(d.catalog.Settings(), kind.GetBuild()) {
 			d.formats[i].connected.note(d.now, kind.GetTables())

@@ -50,7 +50,7 @@ func (r *rig) withOneSlot(lasting time.Duration, write func()) {
 }
 
 func (r *rig) runsInWindow0() (n int) {
-	for range r.catalog.Table("t").RunsIn(catalog.Cell{}) {
+	for range r.catalog.Reader().Table("t").RunsIn(catalog.Cell{}) {
 		n++
 	}
 	return n
@@ -123,7 +123,7 @@ func TestRunsThatNoWorkerCouldMergeSlowNoWriter(t *testing.T) {
 	for name, meanwhile := range map[string]func(*rig){
 		"no worker": func(*rig) {},
 		"a worker of another pool": func(r *rig) {
-			r.HearWorkers([]*wire.WorkerKind{{Format: "f", Tables: "other"}})
+			r.HearWorkers(1, []*wire.WorkerKind{{Format: "f", Tables: "other"}})
 		},
 		"a worker that fails every job": func(r *rig) {
 			if job := r.start(); job != nil {
@@ -131,7 +131,7 @@ func TestRunsThatNoWorkerCouldMergeSlowNoWriter(t *testing.T) {
 			}
 		},
 		"a pause": func(r *rig) {
-			if r.HearWorkers([]*wire.WorkerKind{{Format: "f"}}); r.now == 0 {
+			if r.HearWorkers(1, []*wire.WorkerKind{{Format: "f"}}); r.now == 0 {
 				r.alterNow(&tampv1.AlterTableRequest{MergingPaused: new(true)})
 			}
 		},
@@ -159,7 +159,7 @@ func TestWritersTakeTurnsWhileTheWorkersAreBusyElsewhere(t *testing.T) {
 	r := newRig(t, nil, "t")
 	var order []uint64
 	for ; r.now < 20*time.Second; r.pass(step) {
-		r.HearWorkers([]*wire.WorkerKind{{Format: "f"}})
+		r.HearWorkers(1, []*wire.WorkerKind{{Format: "f"}})
 		for _, writer := range []uint64{1, 1, 1, 1, 2, 3} {
 			if r.tryIngest(writer, 0, 1) && r.now > 10*time.Second {
 				order = append(order, writer)

@@ -26,6 +26,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/usage"
 	"github.com/quarrystone/tamp/internal/packname"
 	"github.com/quarrystone/tamp/internal/wire"
 )
@@ -45,7 +46,8 @@ const (
 
 // A Dispatcher plans for one catalog.
 type Dispatcher struct {
-	catalog *catalog.Catalog
+	catalog *catalog.Reader
+	observe func(catalog.Observer) // Sets the catalog's observer.
 	now     time.Duration
 	// The age clock read this at that time. A follower notes the entries that it applies, and a leader goes on from
 	// the last, so that a change of leader loses none of an idle shard's time.
@@ -54,6 +56,7 @@ type Dispatcher struct {
 	started   bool
 	recent    recent
 	bounds    Bounds
+	meter     usage.Meter
 	plans
 	runs []catalog.Run // Scratch.
 	view []seenRun     // Scratch.
@@ -64,6 +67,8 @@ type plans struct {
 	leading     bool
 	loggedAgeMs int64
 	asked       askedTokens
+	ledSince    time.Duration
+	countedTime map[catalog.JobID]time.Duration // Of the attempts that have been renewed: see countSlotTime.
 
 	tables      map[catalog.TableID]*table
 	formats     []*format // By name.
@@ -91,6 +96,7 @@ type plans struct {
 	watched        watchedTables
 	survey         depthSurvey
 	habits         habits
+	fleetNews      fleetNews
 	packs          lately[packname.Pack, *packmates]
 	streaks        lately[string, streak] // By worker.
 	roomWaits      []roomWait             // In order.
@@ -161,7 +167,7 @@ type table struct {
 
 // New returns a dispatcher that does nothing until Lead.
 func New(c *catalog.Catalog) *Dispatcher {
-	d := &Dispatcher{catalog: c, bounds: DefaultBounds}
+	d := &Dispatcher{catalog: c.Reader(), observe: c.Observe, bounds: DefaultBounds}
 	c.Observe(&d.recent)
 	return d
 }
@@ -170,12 +176,13 @@ func New(c *catalog.Catalog) *Dispatcher {
 func (d *Dispatcher) Lead() {
 	d.followAge()
 	d.plans = plans{
-		leading: true, loggedAgeMs: d.catalog.AgeMs(),
+		leading: true, loggedAgeMs: d.catalog.AgeMs(), ledSince: d.now, countedTime: map[catalog.JobID]time.Duration{},
 		tables: map[catalog.TableID]*table{}, timers: newTableTimers(), retries: newRetries(),
 		walking: true, later: newLaterScans(), backlogs: map[catalog.TableID]*backlog{},
 		watched: watchedTables{tables: map[catalog.TableID]*watchedTable{}, leases: map[uint64]followedLease{}},
 	}
-	d.catalog.Observe(d)
+	d.meter.Restart(d.now)
+	d.observe(d)
 	d.scanRecent()
 	d.walkTables()
 	for _, j := range d.catalog.WaitingJobs() {
@@ -190,9 +197,10 @@ func (d *Dispatcher) Lead() {
 
 // Follow drops every plan.
 func (d *Dispatcher) Follow() {
-	d.catalog.Observe(&d.recent)
+	d.observe(&d.recent)
 	d.ageBaseMs, d.ageBaseAt = d.catalog.AgeMs(), d.now-time.Duration(d.ageMs()-d.catalog.AgeMs())*time.Millisecond
 	d.plans = plans{}
+	d.meter.Restart(d.now)
 }
 
 // SetTime gives the node's monotonic time, and does a bounded step of what was waiting for it.
@@ -206,6 +214,7 @@ func (d *Dispatcher) SetTime(now time.Duration) {
 	if d.ageMs() > d.ageBaseMs+(now-d.ageBaseAt).Milliseconds() {
 		d.followAge() // Or the clock would stand still until it had caught up with the log.
 	}
+	d.meter.SetTime(now)
 	fade := min(1, math.Exp(-float64(now-before)/float64(rateMemory)))
 	for _, f := range d.formats {
 		f.recent *= fade

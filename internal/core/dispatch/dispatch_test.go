@@ -19,6 +19,7 @@ import (
 type rig struct {
 	testing.TB
 	*Dispatcher
+	catalog      *catalog.Catalog // The dispatcher has only its Reader.
 	calls        uint64
 	rewritten    uint64
 	everyStep    func() // Called by work, if it is set.
@@ -30,7 +31,8 @@ type rig struct {
 }
 
 func newRig(t testing.TB, policy *tampv1.Policy, tables ...string) *rig {
-	r := &rig{TB: t, Dispatcher: New(catalog.New(0, 1, nil))}
+	c := catalog.New(0, 1, nil)
+	r := &rig{TB: t, Dispatcher: New(c), catalog: c}
 	r.Lead()
 	for _, name := range tables {
 		spec := &tampv1.TableSpec{Name: name, Format: "f", Policy: policy}
@@ -138,20 +140,20 @@ func (r *rig) fail(job *wire.Outcome, cause tampv1.ReleaseCause, badPath string)
 	r.apply(&wire.Command{Op: &wire.Command_Release{Release: req}})
 }
 
-func (r *rig) runs() uint64 { return r.catalog.Table("t").Info().GetRuns() }
+func (r *rig) runs() uint64 { return r.catalog.Reader().Table("t").Info().GetRuns() }
 
 // quarantined returns how many runs status calls so.
 func (r *rig) quarantined() int { return int(r.status().GetQuarantinedRuns()) }
 
 func (r *rig) status() *tampv1.ShardStatus {
 	status := &tampv1.ShardStatus{}
-	r.catalog.Describe(status)
+	r.catalog.Reader().Describe(status)
 	return status
 }
 
 // setApart counts the suspected runs too.
 func (r *rig) setApart() int {
-	_, _, n := r.catalog.Table("t").JobCounts()
+	_, _, n := r.catalog.Reader().Table("t").JobCounts()
 	return n
 }
 
@@ -240,7 +242,7 @@ func TestAFileThatTwoWorkersBlameIsQuarantinedAndTheRestGoesOn(t *testing.T) {
 		r.fail(job, tampv1.ReleaseCause_RELEASE_CAUSE_BAD_INPUT, bad)
 	}
 	jobs := r.drain()
-	statuses, _ := r.catalog.Jobs(nil, &tampv1.ListJobsRequest{Failing: true}, 10)
+	statuses, _ := r.catalog.Reader().Jobs(nil, &tampv1.ListJobsRequest{Failing: true}, 10)
 	left := slices.Collect(statuses)
 	if jobs != 1 || len(left) != 1 || left[0].GetBadPath() != bad || left[0].GetState() != tampv1.JobState_JOB_STATE_QUARANTINED {
 		t.Fatalf("%d jobs ran, and left %v", jobs, left)
@@ -299,7 +301,7 @@ func TestAJobThatKillsWorkersIsNarrowedToItsCause(t *testing.T) {
 			}
 		}
 	}
-	statuses, _ := r.catalog.Jobs(nil, nil, 10)
+	statuses, _ := r.catalog.Reader().Jobs(nil, nil, 10)
 	left := slices.Collect(statuses)
 	if failures > 15 || len(left) != 1 || left[0].GetState() != tampv1.JobState_JOB_STATE_QUARANTINED || r.runs() != 4 {
 		t.Fatalf("%d failures left %d runs and %v", failures, r.runs(), left)
@@ -367,7 +369,7 @@ func TestHintsMissNothing(t *testing.T) {
 			r.SetTime(r.now + time.Second)
 			r.drain()
 		}
-		if backlog := r.catalog.Table("t").Backlog(); backlog > 0 || r.formats[0].ready != (workload{}) {
+		if backlog := r.catalog.Reader().Table("t").Backlog(); backlog > 0 || r.formats[0].ready != (workload{}) {
 			t.Fatalf("seed %d: a backlog of %d and %+v are left", seed, backlog, r.formats[0].ready)
 		}
 	}

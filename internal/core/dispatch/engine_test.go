@@ -44,7 +44,7 @@ func newEngine(r *rig) *engine {
 	return &engine{rig: r, objects: map[string][]row{}, model: map[int][]int{}, jobPrefixes: map[string]bool{}}
 }
 
-func (e *engine) table() *catalog.Table { return e.catalog.Table("t") }
+func (e *engine) table() *catalog.Table { return e.catalog.Reader().Table("t") }
 
 // store writes sorted rows as a run, and commits it.
 func (e *engine) store(lease *wire.Outcome, rows []row, drops *tampv1.Drops) (bytes uint64) {
@@ -177,7 +177,7 @@ func (e *engine) check() error {
 	if !maps.EqualFunc(got, e.model, slices.Equal) {
 		return fmt.Errorf("a scan gives %v, not %v", got, e.model)
 	}
-	return e.catalog.Check()
+	return e.catalog.Reader().Check()
 }
 
 // keysFrom returns n keys that are a step apart.

@@ -12,7 +12,7 @@ import (
 
 func (r *rig) explains(want ...string) {
 	r.Helper()
-	findings := r.Explain(r.catalog.Table("t"))
+	findings := r.Explain(r.catalog.Reader().Table("t"))
 	if !slices.EqualFunc(findings, want, func(f *tampv1.Finding, text string) bool { return strings.Contains(f.GetText(), text) }) {
 		r.Fatalf("got %v, want %q", findings, want)
 	}
@@ -70,13 +70,13 @@ func TestWorstTablesFollowTheirBacklogs(t *testing.T) {
 	for job := r.start(); job != nil; job = r.start() {
 		var want, got []uint64
 		for _, name := range names {
-			if backlog := r.catalog.Table(name).Backlog(); backlog > 0 {
+			if backlog := r.catalog.Reader().Table(name).Backlog(); backlog > 0 {
 				want = append(want, backlog)
 			}
 		}
 		slices.Sort(want)
 		slices.Reverse(want)
-		for _, table := range r.catalog.Worst() {
+		for _, table := range r.catalog.Reader().Worst() {
 			got = append(got, table.GetBacklogRuns())
 		}
 		if want = want[:min(len(want), 20)]; !slices.Equal(got, want) {
@@ -98,8 +98,8 @@ func BenchmarkStatusOfManyTables(b *testing.B) {
 		}
 		b.Run(fmt.Sprint(tables), func(b *testing.B) {
 			for b.Loop() {
-				r.catalog.Worst()
-				r.Explain(r.catalog.Table("t7"))
+				r.catalog.Reader().Worst()
+				r.Explain(r.catalog.Reader().Table("t7"))
 			}
 		})
 	}

@@ -41,7 +41,7 @@ func TestABrokenWorkerCostsABacklogOneAttemptForEachJob(t *testing.T) {
 				r.fail(job, cause, "")
 			}
 		}
-		jobs, _, quarantined := r.catalog.Table("t").JobCounts()
+		jobs, _, quarantined := r.catalog.Reader().Table("t").JobCounts()
 		if retries >= 40 || jobs != 500 || quarantined > 0 {
 			t.Errorf("%v: it had %d retries, and left %d jobs with %d quarantined", cause, retries, jobs, quarantined)
 		}
@@ -202,7 +202,7 @@ func TestBadRunsAreSetApartThoughTheirOnlyWorkerLooksBroken(t *testing.T) {
 		for job := claim("bad"); job != nil; job = claim("bad") {
 			r.fail(job, failed, "")
 		}
-		_, _, n := r.catalog.Table("bad").JobCounts()
+		_, _, n := r.catalog.Reader().Table("bad").JobCounts()
 		quarantined = n
 	}
 }
@@ -223,7 +223,7 @@ func TestABadRunIsQuarantinedOnASoundWorkersWordBesideBrokenOnes(t *testing.T) {
 			}
 		}
 	}
-	if jobs, _, quarantined := r.catalog.Table("t").JobCounts(); jobs != 1 || r.quarantined() != 1 {
+	if jobs, _, quarantined := r.catalog.Reader().Table("t").JobCounts(); jobs != 1 || r.quarantined() != 1 {
 		t.Errorf("%d jobs are left, and %d are quarantined", jobs, quarantined)
 	}
 }

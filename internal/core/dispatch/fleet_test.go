@@ -32,7 +32,7 @@ func (r *rig) refuse(job *wire.Outcome, needs uint64) {
 func (r *rig) renew(job *wire.Outcome, after time.Duration) bool {
 	req := &tampv1.RenewRequest{Token: job.GetLease().GetToken(), Progress: 1}
 	r.SetTime(r.now + after)
-	r.catalog.Apply(&wire.Entry{TimeMs: r.catalog.TimeMs() + after.Milliseconds(), Commands: []*wire.Command{{Op: &wire.Command_Renew{Renew: req}}}})
+	r.catalog.Apply(&wire.Entry{TimeMs: r.catalog.Reader().TimeMs() + after.Milliseconds(), Commands: []*wire.Command{{Op: &wire.Command_Renew{Renew: req}}}})
 	return r.Renewed(req.GetToken().GetCounter())
 }
 
@@ -43,7 +43,7 @@ func (r *rig) preempt(job *wire.Outcome) {
 
 func (r *rig) kill(job *wire.Outcome) {
 	expire := &wire.Expire{Counter: job.GetLease().GetToken().GetCounter()}
-	r.catalog.Apply(&wire.Entry{TimeMs: r.catalog.TimeMs() + 10_000, Commands: []*wire.Command{{Op: &wire.Command_Expire{Expire: expire}}}})
+	r.catalog.Apply(&wire.Entry{TimeMs: r.catalog.Reader().TimeMs() + 10_000, Commands: []*wire.Command{{Op: &wire.Command_Expire{Expire: expire}}}})
 	r.decide()
 }
 

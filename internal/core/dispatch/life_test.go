@@ -13,7 +13,7 @@ import (
 )
 
 func (r *rig) alterNow(req *tampv1.AlterTableRequest) {
-	seen := r.catalog.Table("t").Info()
+	seen := r.catalog.Reader().Table("t").Info()
 	req.Table, req.Id, req.Revision = "t", seen.GetId(), seen.GetRevision()
 	r.apply(&wire.Command{Op: &wire.Command_AlterTable{AlterTable: req}})
 }
@@ -54,7 +54,7 @@ func TestTheRunsBesideARemovedOneAreStillMerged(t *testing.T) {
 
 // changesSince counts the runs in the update from a cursor.
 func (r *rig) changesSince(since coretable.Cursor) (u coretable.Update, runs int) {
-	u = r.catalog.Follow(r.catalog.Table("t"), since)
+	u = r.catalog.Reader().Follow(r.catalog.Reader().Table("t"), since)
 	listing.Changes(u, &tampv1.ListFilesRequest{}, func(*tampv1.Span) bool { return true }, func(*tampv1.Run) bool { runs++; return true })
 	return u, runs
 }

@@ -142,7 +142,7 @@ func (m *modelRun) settle() {
 	}
 	m.mustBeSound()
 	info, stored := m.table().Info(), 0
-	if info.GetJobs() > 0 || info.GetBacklogRuns() > 0 || len(m.catalog.Merges()) > 0 || m.cellTimers != 0 || len(m.Dispatcher.table(m.table()).known) > 0 {
+	if info.GetJobs() > 0 || info.GetBacklogRuns() > 0 || len(m.catalog.Reader().Merges()) > 0 || m.cellTimers != 0 || len(m.Dispatcher.table(m.table()).known) > 0 {
 		m.Fatalf("the table is not at rest: %v", info)
 	}
 	for _, run := range m.list() {
@@ -167,7 +167,7 @@ func (m *modelRun) settle() {
 func (m *modelRun) mustGuardEveryOutput() {
 	m.catalog.Apply(&wire.Entry{TimeMs: 1 << 40})
 	guarded := map[string]bool{}
-	for _, garbage := range collect.OpenGarbage(m.catalog.DueGarbage(1)) {
+	for _, garbage := range collect.OpenGarbage(m.catalog.Reader().DueGarbage(1)) {
 		for removal := range garbage.Due {
 			for _, f := range removal.Outputs {
 				guarded[f.GetPath()] = true

@@ -70,7 +70,7 @@ func TestAWorkerGetsThePackmatesOfItsJobAndNoneWaitsForIt(t *testing.T) {
 		r.flush("bdf", 200)
 		// The tables take turns in this order.
 		for _, name := range "abcdef" {
-			r.table(r.catalog.Table(string(name))).requeue()
+			r.table(r.catalog.Reader().Table(string(name))).requeue()
 		}
 		if got := r.claims(workers); got != want {
 			t.Errorf("workers %s got %s, want %s", workers, got, want)

@@ -70,7 +70,7 @@ func (d *Dispatcher) plannerOf(m *catalog.Merge) partPlanner {
 	state := m.State()
 	rewrites, inPlace := m.Rewrites()
 	return partPlanner{
-		rewrites: rewrites, inPlace: inPlace, newestWins: m.Table.NewestWins(), splitsKeys: m.Table.Spec().SplitsKeys(), fleet: d.fleetFor(m.Table, state.GetMaySlice()),
+		rewrites: rewrites, inPlace: inPlace, newestWins: m.Table.NewestWins(), splitsKeys: m.Table.Spec().SplitsKeys(), fleet: d.fleetFor(m.Table, state.GetMaySlice(), state.GetBytes()),
 		policy: m.Table.Spec().GetPolicy(), first: m.Span().First, drops: state.GetMayDropTombstones(), purge: state.GetPurge(),
 		mayCut: state.GetMayCut() && uint64(state.GetRounds()-state.GetNarrowedIn()) < cutRounds(m.Runs()), partBytes: state.GetPartBytes(),
 	}
@@ -119,7 +119,7 @@ func (d *Dispatcher) firstRoundOf(c *choice, by taker) *wire.MergeRound {
 		return nil
 	}
 	p := firstPlanner(t, c, by.cuts)
-	if p.fleet = d.fleetFor(t, d.declaresSlices(by, t)); p.idleSlots > 0 && p.newestWins {
+	if p.fleet = d.fleetFor(t, d.declaresSlices(by, t), c.bytes()); p.evenBytes > 0 && p.newestWins {
 		p.keptShare = guessedKeptShare
 		if h := d.habitOf(c.table, c.cell); h.probed {
 			rows, pairs := pairsOf(c.inputs)
@@ -361,7 +361,7 @@ func startsOfFiles(island *coretable.Island, run catalog.Position, step int) (ke
 func (p *partPlanner) packOf(islands []coretable.Island) *wire.Part {
 	part := catalog.PackOf(islands)
 	if count := p.sliceCount(&islands[0]); count > 0 {
-		part.Slices = slicesOf(&islands[0], count)
+		part.Slices = p.slicesOf(&islands[0], count)
 	}
 	return part
 }

@@ -88,7 +88,7 @@ func TestAPurgeOfMuchMetadataGoesInBoundedRoundsAndEnds(t *testing.T) {
 		}
 		r.commitFiles(job, nil, drops)
 	}
-	if left := r.catalog.Table("t").Info().GetFiles(); left != 0 {
+	if left := r.catalog.Reader().Table("t").Info().GetFiles(); left != 0 {
 		t.Errorf("%d files of tombstones are left", left)
 	}
 }

@@ -197,7 +197,7 @@ func TestOnlyTheBadFileOfALargeRunIsQuarantined(t *testing.T) {
 			}
 		}
 	}
-	statuses, _ := e.catalog.Jobs(nil, nil, 10)
+	statuses, _ := e.catalog.Reader().Jobs(nil, nil, 10)
 	left := slices.Collect(statuses)
 	if len(left) != 1 || left[0].GetState() != tampv1.JobState_JOB_STATE_QUARANTINED {
 		t.Fatalf("the jobs are %v", left)
@@ -224,7 +224,7 @@ func TestALiveCellIsNotStarvedByABackfillOfItsTable(t *testing.T) {
 		r.ingest("t", 0, 1)
 		r.merge(r.start())
 		depth := 0
-		for run := range r.catalog.Table("t").Runs {
+		for run := range r.catalog.Reader().Table("t").Runs {
 			if run.Window != 0 {
 				break
 			}
@@ -270,7 +270,7 @@ func TestTheSmallFilesOfAMergeThatWasGivenUpAreJoined(t *testing.T) {
 		e := smallEngine(t)
 		e.put(keysFrom(0, 8*fullRows, 1), false)
 		e.put(slices.DeleteFunc(keysFrom(0, 8*fullRows, 1), func(key int) bool { return key%64 == 0 }), true)
-		for len(e.catalog.Merges()) == 0 || e.runs() > 1 {
+		for len(e.catalog.Reader().Merges()) == 0 || e.runs() > 1 {
 			job := e.start()
 			if !job.GetLease().GetJob().GetMayDropTombstones() || e.table().Info().GetRows() > 2*fullRows {
 				e.finish(job)
@@ -402,12 +402,12 @@ func TestAMergeIsGivenUpOnlyOnceNoCutterIsLeft(t *testing.T) {
 	cut := e.start()
 	e.cuts = false
 	e.SetTime(2 * cutterPatience)
-	if job := e.start(); job != nil || len(e.catalog.Merges()) != 1 {
-		t.Fatalf("while a cut ran, a worker without cuts got %v, and %d merges are left", job, len(e.catalog.Merges()))
+	if job := e.start(); job != nil || len(e.catalog.Reader().Merges()) != 1 {
+		t.Fatalf("while a cut ran, a worker without cuts got %v, and %d merges are left", job, len(e.catalog.Reader().Merges()))
 	}
 	e.finish(cut)
-	if job := e.start(); job != nil || len(e.catalog.Merges()) != 0 {
-		t.Fatalf("after the last cutter left, a worker got %v, and %d merges are left", job, len(e.catalog.Merges()))
+	if job := e.start(); job != nil || len(e.catalog.Reader().Merges()) != 0 {
+		t.Fatalf("after the last cutter left, a worker got %v, and %d merges are left", job, len(e.catalog.Reader().Merges()))
 	}
 	e.mustHold(10)
 }

@@ -10,7 +10,7 @@ import (
 
 func TestATableThatJoinsASmallPoolIsServedAtOnce(t *testing.T) {
 	r := newRig(t, nil, "big/a", "small/a", "small/b")
-	formats := []string{r.catalog.Table("big/a").Spec().GetFormat()}
+	formats := []string{r.catalog.Reader().Table("big/a").Spec().GetFormat()}
 	serve := func(pool string) string {
 		claim := &wire.Claim{Poll: &tampv1.PollRequest{Formats: formats, Tables: pool}}
 		job := r.grant(r.Plan(claim, 1))

@@ -208,7 +208,7 @@ func TestATombstoneSinksThroughMoreLargeRunsThanAMergeTakes(t *testing.T) {
 		e.put([]int{3}, true)
 		e.pass(time.Second)
 		for job := e.start(); job != nil; job = e.start() {
-			for _, m := range e.catalog.Merges() {
+			for _, m := range e.catalog.Reader().Merges() {
 				if len(m.Runs()) > width {
 					t.Fatalf("a merge holds %d runs", len(m.Runs()))
 				}

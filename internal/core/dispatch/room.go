@@ -25,17 +25,15 @@ const (
 // room is a format's part in that.
 type room struct {
 	needRoom *choosyJobs
-	// The latest claim of each worker that declares its memory or its slots.
+	// The latest claim of each worker that declares its memory.
 	claims map[string]roomClaim
 	// The most memory among those that were alive at that time, and among all.
 	liveBytes, mostBytes uint64
-	slots                int // Of all of them together.
 	surveyedAt           time.Duration
 }
 
 type roomClaim struct {
 	bytes uint64
-	slots uint32
 	at    time.Duration
 }
 
@@ -52,8 +50,8 @@ func (r *room) noteRoom(now time.Duration, by taker) {
 	if r.claims == nil {
 		r.claims = map[string]roomClaim{}
 	}
-	if by.memoryBytes != 0 || by.slots != 0 {
-		r.claims[by.name] = roomClaim{by.memoryBytes, by.slots, now}
+	if by.memoryBytes != 0 {
+		r.claims[by.name] = roomClaim{by.memoryBytes, now}
 	}
 }
 
@@ -67,9 +65,8 @@ func (d *Dispatcher) surveyRoom(r *room) {
 		return
 	}
 	r.forgetClaims(d.now)
-	r.liveBytes, r.mostBytes, r.slots, r.surveyedAt = 0, 0, 0, d.now
+	r.liveBytes, r.mostBytes, r.surveyedAt = 0, 0, d.now
 	for _, c := range r.claims {
-		r.slots += int(c.slots)
 		if r.mostBytes = max(r.mostBytes, c.bytes); (d.now - c.at).Milliseconds() < int64(d.catalog.Settings().GetLeaseMs()) {
 			r.liveBytes = max(r.liveBytes, c.bytes)
 		}

@@ -34,7 +34,7 @@ func TestCellsWithoutJobsDelayNoJobOfAnyTable(t *testing.T) {
 	for range 20 {
 		r.SetTime(r.now)
 	}
-	if left := r.table(r.catalog.Table("t")).ready; r.looking() || left != (workload{}) {
+	if left := r.table(r.catalog.Reader().Table("t")).ready; r.looking() || left != (workload{}) {
 		t.Errorf("with no more claims, %+v is left to look at", left)
 	}
 }
@@ -53,7 +53,7 @@ func TestANewLeaderPassesQuicklyOverCellsAtRest(t *testing.T) {
 			t.Fatal("the last cell's job has not started")
 		}
 	}
-	if known := len(r.table(r.catalog.Table("t")).known); known != 1 {
+	if known := len(r.table(r.catalog.Reader().Table("t")).known); known != 1 {
 		t.Errorf("the leader keeps %d cells", known)
 	}
 }

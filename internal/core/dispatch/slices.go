@@ -25,6 +25,9 @@ const (
 	maxSlicedInputs = 1 << 15
 	// A slice is divided again at most this often.
 	maxNarrowings = 4
+	// Slices that all run at once end with the largest, and those that begin where files do may be half as large again as
+	// is wanted. So for idle slots, the first slices are this many times as large, and their indexes divide them evenly.
+	evenPieces = 16
 )
 
 // sliceCount returns into how many slices an island should be divided, or 0 if it should not be.
@@ -33,7 +36,7 @@ func (p *partPlanner) sliceCount(island *coretable.Island) int {
 		return 0
 	}
 	jobs, target := float64(island.Bytes)/float64(p.jobBytes()), p.policy.GetTargetFileBytes()
-	if jobs <= tolerance && (p.idleSlots == 0 || island.Bytes < idleJobs*p.idleJobBytes) {
+	if jobs <= tolerance && (p.evenBytes == 0 || island.Bytes < idleJobs*p.idleJobBytes) {
 		return 0
 	}
 	// More slices keep more slots busy, but each ends with a short file. If files average under half the target size,
@@ -42,7 +45,10 @@ func (p *partPlanner) sliceCount(island *coretable.Island) int {
 	if p.newestWins {
 		outputBytes = min(outputBytes, max(2*runs[0].bytes, uint64(p.keptShare*float64(island.Bytes))))
 	}
-	wanted := min(uint64(p.idleSlots), outputBytes/target, island.Bytes/max(1, p.idleJobBytes))
+	var wanted uint64
+	if p.evenBytes > 0 {
+		wanted = min(outputBytes/target, island.Bytes/max(p.evenBytes, p.idleJobBytes))
+	}
 	if jobs > tolerance {
 		wanted = max(wanted, uint64(math.Ceil(jobs)))
 	}
@@ -56,9 +62,13 @@ func (p *partPlanner) sliceCount(island *coretable.Island) int {
 }
 
 // slicesOf divides an island into about so many slices.
-func slicesOf(island *coretable.Island, count int) []*wire.PartSlice {
+func (p *partPlanner) slicesOf(island *coretable.Island, count int) []*wire.PartSlice {
 	wanted := max(1, island.Bytes/uint64(count))
-	keys := startsOfSlices(island, wanted)
+	stretch := wanted
+	if p.evenBytes > 0 && p.evenBytes <= p.jobBytes() {
+		stretch *= evenPieces
+	}
+	keys := startsOfSlices(island, stretch)
 	planned := make([]*wire.PartSlice, len(keys)+1)
 	for i := range planned {
 		if planned[i] = (&wire.PartSlice{Slice: &tampv1.Slice{}}); i > 0 {

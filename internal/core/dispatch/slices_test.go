@@ -90,7 +90,7 @@ func TestSlicesWriteALargeMergeOnce(t *testing.T) {
 func TestOneLargeCellHasASliceForEachIdleSlot(t *testing.T) {
 	t.Parallel()
 	e := newSlicingEngine(t, tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, 1000, 20*rowBytes)
-	e.formatOf(e.table()).noteRoom(e.now, taker{name: "large", memoryBytes: 1 << 30, slots: 200})
+	e.hearOfSlots(228, 228)
 	e.formatOf(e.table()).done = attemptSum{seconds: 1000, bytes: 1000 * 15 * rowBytes}
 	e.SetTime(e.now + promptWait)
 	var running []*wire.Outcome
@@ -102,7 +102,7 @@ func TestOneLargeCellHasASliceForEachIdleSlot(t *testing.T) {
 		}
 	}
 	if len(running) < 180 || len(running) > 240 {
-		t.Errorf("%d slices run at once, on 200 slots", len(running))
+		t.Errorf("%d slices run at once, on the 200 slots that are not spare", len(running))
 	}
 	for i, job := range running {
 		if e.finish(job); i%50 == 0 {
@@ -131,7 +131,7 @@ func TestSlicesThatNoWorkerTakesGiveWayToCuts(t *testing.T) {
 		t.Fatalf("a worker that takes no slices got %v", job)
 	}
 	e.SetTime(e.now + cutterPatience)
-	if e.decide(); len(e.catalog.Merges()) == 0 {
+	if e.decide(); len(e.catalog.Reader().Merges()) == 0 {
 		t.Fatal("a pause of the leader has discarded the finished slices")
 	}
 	for range cutterPatience / time.Second {
@@ -185,10 +185,10 @@ func TestTheHalvesOfAJobThatHadNoRoomAreTriedAsTheyAre(t *testing.T) {
 // The merge is under twice the full size, and would take 20 s.
 func TestAModestMergeIsSlicedOnlyForIdleSlots(t *testing.T) {
 	t.Parallel()
-	for slots, sliced := range map[uint32]bool{0: false, 100: true} {
+	for slots, sliced := range map[int]bool{0: false, 100: true} {
 		e := newSlicingEngine(t, tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, 10, 20*rowBytes)
 		f := e.formatOf(e.table())
-		f.noteRoom(e.now, taker{name: "large", slots: slots})
+		e.hearOfSlots(100, slots)
 		f.done = attemptSum{seconds: 1000, bytes: 1000 * 5 * rowBytes}
 		e.SetTime(e.now + promptWait)
 		job := e.start()
@@ -204,7 +204,7 @@ func TestAJobThatItsWorkerDidNotOutliveIsSlicedAtOnce(t *testing.T) {
 	t.Parallel()
 	e := newSlicingEngine(t, tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, 30, 20*rowBytes)
 	whole := e.start()
-	e.catalog.Apply(&wire.Entry{TimeMs: e.catalog.TimeMs() + 30_000})
+	e.catalog.Apply(&wire.Entry{TimeMs: e.catalog.Reader().TimeMs() + 30_000})
 	e.fail(whole, tampv1.ReleaseCause_RELEASE_CAUSE_HANDED_BACK, "")
 	if e.mustEndAsOneRun(1); e.largestJob > e.ingested/3 {
 		t.Errorf("a later job had %d bytes of %d", e.largestJob, e.ingested)

@@ -93,6 +93,7 @@ func cellMayWasteSpace(t *catalog.Table, cell catalog.Cell, bytes uint64) bool {
 
 // space is the rule for a large cell, and goes before the tiers. It takes the fewest runs that it can, which leaves the small ones
 // to their tiers meanwhile, but also any large ones that follow, which would soon bring on another such merge.
+// It also takes the rest of a complete smallest block, which could otherwise merge only after it, and would hold up every larger block.
 func (p *picker) space() []seenRun {
 	full := p.policy().GetFullRunBytes()
 	if !mayWasteSpace(p.table.Table) || !cellMayWasteSpace(p.table.Table, p.cell.Cell, full) {
@@ -102,13 +103,19 @@ func (p *picker) space() []seenRun {
 	free = free[:p.fitting(slices.Values(free))]
 	for n := 2; n <= len(free); n++ {
 		if weightOf(free[:n]).Bytes/2 >= full && !p.firstOutweighs(free[:n], 2) && p.mayFreeSpace(free[:n]) {
-			for n < len(free) && free[n].Bytes >= full/2 {
+			for n < len(free) && (free[n].Bytes >= full/2 || p.shareFullBlock(&free[n-1], &free[n])) {
 				n++
 			}
 			return free[:n]
 		}
 	}
 	return nil
+}
+
+// shareFullBlock reports whether two neighbouring runs meet inside a smallest block that is complete.
+func (p *picker) shareFullBlock(older, newer *seenRun) bool {
+	fanIn := p.table.FanIn()
+	return older.Last/fanIn == newer.First/fanIn && newer.First/fanIn < p.cell.nextNumber/fanIn
 }
 
 // mayFreeSpace is given the oldest runs of a large cell.

@@ -21,7 +21,7 @@ func newJoiningRig(t *testing.T) *rig {
 }
 
 func (r *rig) joinAt(unixSeconds int64) {
-	for next := r.catalog.Table("t").Image().NextJoin(unixSeconds); next != nil; next = r.catalog.Table("t").Image().NextJoin(unixSeconds) {
+	for next := r.catalog.Reader().Table("t").Image().NextJoin(unixSeconds); next != nil; next = r.catalog.Reader().Table("t").Image().NextJoin(unixSeconds) {
 		r.apply(next)
 	}
 }

@@ -1,9 +1,11 @@
 package dispatch
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/proof/known"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -29,10 +31,10 @@ func TestARewriteDoesWithoutCutsIfNoWorkerHonoursThem(t *testing.T) {
 			if e.chore(); e.start() != nil {
 				t.Fatal("a new leader planned no cuts")
 			}
-			if e.idle(c.within / 4); len(e.catalog.Merges()) != 1 {
+			if e.idle(c.within / 4); len(e.catalog.Reader().Merges()) != 1 {
 				t.Fatal("no cutter had a chance to come")
 			}
-			if e.idle(c.within * 3 / 4); len(e.catalog.Merges()) != 0 {
+			if e.idle(c.within * 3 / 4); len(e.catalog.Reader().Merges()) != 0 {
 				t.Fatal("it still waits for a cutter")
 			}
 			e.mustFinishDeletionsIn(2)
@@ -87,4 +89,33 @@ func TestRunsAboveAJobMergeOnceQuietThoughTheirTableWasPressedBefore(t *testing.
 	if job := r.start(); len(inputs(job)) != 5 {
 		t.Errorf("once the cell was quiet, a slot got %v", job)
 	}
+}
+
+// The look for the other worker finds the full run in its way, and so turns the rule of space off for later ingests.
+// The scan for a cutter does not undo that, since the cell is still at rest.
+func TestKnownBugAMergeForSpaceIsLateAfterALookForAWorkerWithoutCuts(t *testing.T) {
+	startsAfter := func(firstClaimCuts bool) (waited time.Duration) {
+		r := newRig(t, &tampv1.Policy{FullRunBytes: 600, QuietMs: 5000}, "t")
+		r.ingest("t", 0, 900, 200)
+		for _, r.cuts = range []bool{firstClaimCuts, firstClaimCuts, true} {
+			if job := r.start(); job != nil {
+				t.Fatalf("a cell at rest had the job %v", job)
+			}
+			r.idle(time.Second)
+		}
+		for r.ingest("t", 0, 400); r.start() == nil; waited += 100 * time.Millisecond {
+			if r.idle(100 * time.Millisecond); waited > 6*time.Second {
+				t.Fatal("the cell did not merge even once it was quiet")
+			}
+		}
+		return waited
+	}
+	if waited := startsAfter(true); waited > time.Second {
+		t.Errorf("with only cutters, the merge started after %v", waited)
+	}
+	var wrong error
+	if waited := startsAfter(false); waited > time.Second {
+		wrong = fmt.Errorf("the merge started after %v", waited)
+	}
+	known.Bug(t, wrong)
 }

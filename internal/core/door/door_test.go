@@ -18,7 +18,8 @@ type rig struct {
 	sent      []sent
 	answers   map[uint64][]*wire.Outcome // By session.
 	elsewhere bool
-	reports   [2]uint64 // By shard.
+	reports   [2]uint64          // By shard.
+	kinds     []*wire.WorkerKind // The latest news of workers.
 }
 
 type sent struct {
@@ -34,6 +35,9 @@ func newRig(t *testing.T, shards uint32) *rig {
 }
 
 func (r *rig) Forward(to uint64, f *wire.Forward) {
+	if len(f.GetWorkerKinds()) > 0 {
+		r.kinds = f.GetWorkerKinds()
+	}
 	for id, request := range f.Requests {
 		cmd := request.Command
 		if request.Result != "" {

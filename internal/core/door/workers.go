@@ -29,6 +29,8 @@ type worker struct {
 	left bool
 }
 
+func (w *worker) slots() uint32 { return max(w.poll.GetSlots(), w.mostIdle) }
+
 // workerOf notes a poll. A session remembers its worker, so that its pings show a busy worker to be alive.
 func (d *Door) workerOf(s *Session, poll *tampv1.PollRequest) *worker {
 	w := s.worker
@@ -72,7 +74,7 @@ func (d *Door) Detail(now time.Duration) *tampv1.NodeDetail {
 		}
 		detail.Workers = append(detail.Workers, &tampv1.Worker{
 			Name: w.poll.GetWorker(), Build: w.poll.GetBuild(), Formats: w.poll.GetFormats(), Tables: w.poll.GetTables(),
-			Slots: max(w.poll.GetSlots(), w.mostIdle), IdleSlots: w.idle, Jobs: w.jobs,
+			Slots: w.slots(), IdleSlots: w.idle, Jobs: w.jobs,
 			SilentMs: uint64((now - w.heardAt).Milliseconds()),
 		})
 	}

@@ -16,7 +16,7 @@ import (
 )
 
 // Annex is Preface however many the entries are. It is nil unless it has all those since a link that the store is known to have.
-func (o *Outbox) Annex(c *catalog.Catalog) Annex {
+func (o *Outbox) Annex(c *catalog.Reader) Annex {
 	if len(o.cut) == 0 || !c.Chain().IsSettled(o.cut[0].count) || !o.HasLogAfter(o.cut[0].name) {
 		return nil
 	}

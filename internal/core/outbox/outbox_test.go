@@ -25,7 +25,7 @@ func newReplica() *replica {
 // apply takes a second. The data stands for the entry.
 func (r *replica) apply(data []byte, cmd *wire.Command) {
 	r.catalog.Apply(&wire.Entry{Commands: []*wire.Command{cmd}})
-	r.Applied(r.now, 0, data, r.catalog, true)
+	r.Applied(r.now, 0, data, r.catalog.Reader(), true)
 	r.now += time.Second
 }
 

@@ -43,7 +43,7 @@ func (l *StoreLease) End(why string) { l.held, l.Trouble = false, why }
 
 // Left returns how long a lease of some length still lasts in a catalog's store, or 0. A look in the store before a move counts
 // only until the shard has arrived in the next. A replica that was behind may have made it long after the move.
-func (l *StoreLease) Left(c *catalog.Catalog, length time.Duration) time.Duration {
+func (l *StoreLease) Left(c *catalog.Reader, length time.Duration) time.Duration {
 	if !l.held || l.endpoint != c.ChainStore().GetEndpoint() && c.Chain().GetStage() != tampv1.ChainPhase_CHAIN_PHASE_ARRIVING {
 		return 0
 	}

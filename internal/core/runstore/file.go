@@ -45,6 +45,7 @@ type Optional struct {
 	ColumnDigest uint64
 	Tombstones   uint64
 	Bounds       string // Package predicate reads them.
+	Offsets      string // Those of the ingest that wrote it, packed, if that had any.
 	Maker
 }
 
@@ -59,6 +60,7 @@ const (
 	HasCleared      FileFlags = 256
 	HasFolded       FileFlags = 512
 	hasMaker        FileFlags = 16
+	hasOffsets      FileFlags = 1024
 	// Whatever the file declares, it hides no row: its job could drop tombstones, or was given none.
 	Purged FileFlags = 32
 	// A row of the file may have overwritten a tombstone, and so be all that hides a deleted row in an older run.
@@ -141,6 +143,9 @@ func appendOptional(b []byte, o *Optional) []byte {
 	if o.Has(hasBounds) {
 		b = AppendString(b, o.Bounds)
 	}
+	if o.Has(hasOffsets) {
+		b = AppendString(b, o.Offsets)
+	}
 	if o.Has(hasMaker) {
 		b = binary.AppendUvarint(AppendOrigin(b, o.Origin), o.Build)
 	}
@@ -153,7 +158,7 @@ func appendFile(b []byte, f *File, usual Maker) []byte {
 	b = binary.AppendUvarint(binary.AppendUvarint(b, f.Bytes), f.Rows)
 	b = AppendString(AppendString(b, f.MinKey), f.MaxKey)
 	o := f.Optional
-	o.Flags = o.Flags&^hasMaker | FlagIf(f.Maker != usual, hasMaker)
+	o.Flags = o.Flags&^(hasMaker|hasOffsets) | FlagIf(f.Maker != usual, hasMaker) | FlagIf(f.Offsets != "", hasOffsets)
 	return AppendString(appendOptional(b, &o), f.Blob)
 }
 
@@ -191,6 +196,9 @@ func (r *FileReader) Next(f *File) {
 	}
 	if f.Has(hasBounds) {
 		f.Bounds = r.Text()
+	}
+	if f.Has(hasOffsets) {
+		f.Offsets = r.Text()
 	}
 	if f.Has(hasMaker) {
 		f.Maker = Maker{r.Origin(), r.Uvarint()}

@@ -11,33 +11,50 @@ const withMaking Position = math.MaxUint64 - 4
 // A Making says what a job did beside merging, and where its outputs end. With that, a rebuild can do the job again.
 // It has no key or value, so it keeps no deleted row in the catalog.
 type Making struct {
-	DroppedTombstones, DeletedRows bool
+	DroppedTombstones bool
+	// DeletedRows counts the rows that deletions took from its inputs.
+	DeletedRows uint64
+	// Deletions are those that it carried out, if they took any row.
+	Deletions []PastDeletion
+	// Offsets is the packed OffsetsList of its inputs.
+	Offsets string
 	// Fold is the encoded tampv1.Downsampling by which the job folded rows, or "".
 	Fold string
 	// OutputRows has the row count of each output in key order, if there are several.
 	OutputRows []uint64
 }
 
+// A PastDeletion covered the first of a job's input files, and spared the others, which were written after it.
+type PastDeletion struct{ Number, Covered, Spared uint64 }
+
 const (
 	droppedTombstones = 1 << iota
 	deletedRows
 	folded
+	withOffsets
 )
 
 // AppendMaking packs what ParseMaking reads. That is one byte for most jobs.
 func AppendMaking(b []byte, m Making) []byte {
-	var flags uint64
+	var flags byte
 	if m.DroppedTombstones {
 		flags |= droppedTombstones
 	}
-	if m.DeletedRows {
-		flags |= deletedRows
+	at := len(b)
+	b = append(b, 0)
+	if m.DeletedRows > 0 {
+		b, flags = binary.AppendUvarint(binary.AppendUvarint(b, m.DeletedRows), uint64(len(m.Deletions))), flags|deletedRows
+		for _, d := range m.Deletions {
+			b = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, d.Number), d.Covered), d.Spared)
+		}
 	}
-	if m.Fold == "" {
-		b = binary.AppendUvarint(b, flags)
-	} else {
-		b = AppendString(binary.AppendUvarint(b, flags|folded), m.Fold)
+	if m.Fold != "" {
+		b, flags = AppendString(b, m.Fold), flags|folded
 	}
+	if m.Offsets != "" {
+		b, flags = AppendString(b, m.Offsets), flags|withOffsets
+	}
+	b[at] = flags
 	for _, rows := range m.OutputRows {
 		b = binary.AppendUvarint(b, rows)
 	}
@@ -48,9 +65,18 @@ func AppendMaking(b []byte, m Making) []byte {
 func ParseMaking(packed string) Making {
 	r := NewReader(packed)
 	flags := r.Uvarint()
-	m := Making{DroppedTombstones: flags&droppedTombstones != 0, DeletedRows: flags&deletedRows != 0}
+	m := Making{DroppedTombstones: flags&droppedTombstones != 0}
+	if flags&deletedRows != 0 {
+		m.DeletedRows = r.Uvarint()
+		for range r.Uvarint() {
+			m.Deletions = append(m.Deletions, PastDeletion{r.Uvarint(), r.Uvarint(), r.Uvarint()})
+		}
+	}
 	if flags&folded != 0 {
 		m.Fold = r.Text()
+	}
+	if flags&withOffsets != 0 {
+		m.Offsets = r.Text()
 	}
 	for r.More() {
 		m.OutputRows = append(m.OutputRows, r.Uvarint())

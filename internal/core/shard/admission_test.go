@@ -16,7 +16,7 @@ func createTable(name string) *wire.Command {
 func TestAShortageStopsLargeTablesFirstAndNeverAMajorityThatHasRoom(t *testing.T) {
 	l, tokens := newLone(t, 1)
 	l.do(t, createTable("small"))
-	file := &tampv1.File{Path: rules.Prefix("tamp", l.catalog.Table("t").ID(), tokens[0]) + "0", Bytes: 1, Rows: 1}
+	file := &tampv1.File{Path: rules.Prefix("tamp", l.catalog.Reader().Table("t").ID(), tokens[0]) + "0", Bytes: 1, Rows: 1}
 	result := rules.ResultOf(&tampv1.CommitRequest{Token: tokens[0], Runs: []*tampv1.Run{{Files: []*tampv1.File{file}}}})
 	l.do(t, &wire.Command{Op: &wire.Command_Result{Result: result}})
 

@@ -29,13 +29,13 @@ func (l *leader) mustAskAgain(result string) bool {
 	if token.Table == 0 {
 		return false
 	}
-	t := l.catalog.TableByID(token.Table)
+	t := l.catalog.Reader().TableByID(token.Table)
 	return slowed || t == nil || t.Revision() != token.Revision || l.dispatcher.HoldsBack(t) || l.shortage(t.Files()) != ""
 }
 
-// epoch changes whenever writers must forget what they know of the shard's tables.
-func (l *leader) epoch() uint64 {
+// cacheVersion changes whenever writers must forget what they know of the shard's tables.
+func (l *leader) cacheVersion() uint64 {
 	// The count of crowdings starts again with each leader. Scattered, it cannot cancel a change of the catalog's.
 	const scatter = 0x9e3779b97f4a7c15
-	return uint64(l.catalog.Incarnation())<<32 + l.catalog.Epoch() + 1 + scatter*l.crowdings
+	return uint64(l.catalog.Reader().Incarnation())<<32 + l.catalog.Reader().CacheVersion() + 1 + scatter*l.crowdings
 }

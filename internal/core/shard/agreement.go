@@ -48,7 +48,7 @@ type agreement struct {
 // takeBallot records the state after the entry with this index.
 func (s *Shard) takeBallot(index uint64, link uint64) {
 	a := &s.agreement
-	ballot := &wire.Ballot{Index: index, Link: link, Digest: s.catalog.FreshDigest()}
+	ballot := &wire.Ballot{Index: index, Link: link, Digest: s.catalog.Storage().FreshDigest()}
 	if last := len(a.own) - 1; last >= 0 && a.own[last].GetIndex() == index {
 		ballot.Link, a.own = a.own[last].GetLink(), a.own[:last]
 		a.judged = min(a.judged, index-1)
@@ -59,7 +59,7 @@ func (s *Shard) takeBallot(index uint64, link uint64) {
 
 // voteOnEntry follows each entry that is applied.
 func (s *Shard) voteOnEntry() {
-	if link, compared := s.catalog.Compared(); compared && s.old == nil {
+	if link, compared := s.catalog.Reader().Compared(); compared && s.old == nil {
 		s.takeBallot(s.replica.Status().Applied, link)
 	}
 }
@@ -109,7 +109,7 @@ func (s *Shard) sendBallots(leader, term uint64) {
 	// The last link's ballot matters most, and a later one must not hide its loss.
 	pending := a.own[len(a.own)-a.unsent:]
 	if a.term != term || s.now-a.sentAt >= repeatBallotEvery && a.unsent == 0 {
-		chain := s.catalog.Chain()
+		chain := s.catalog.Reader().Chain()
 		pending = slices.DeleteFunc(slices.Clone(a.own), func(b *wire.Ballot) bool {
 			awaited := b.GetLink() == chain.GetNamed() && b.GetLink() > chain.GetAgreed().GetCount()
 			return !awaited && (b != a.own[len(a.own)-1] || b.GetIndex() <= a.judged && a.term == term)

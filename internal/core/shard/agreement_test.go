@@ -33,8 +33,8 @@ func TestARestingShardIsComparedWithoutAnyEntry(t *testing.T) {
 		t.Fatal("the shard goes on logging")
 	}
 	follower.damage()
-	if g.run(compareRestingEvery + time.Second); !slices.Equal(leader.catalog.Diverged(), []uint64{follower.cfg.Replica.ID}) {
-		t.Errorf("members %v are named", leader.catalog.Diverged())
+	if g.run(compareRestingEvery + time.Second); !slices.Equal(leader.catalog.Reader().Diverged(), []uint64{follower.cfg.Replica.ID}) {
+		t.Errorf("members %v are named", leader.catalog.Reader().Diverged())
 	}
 }
 
@@ -43,10 +43,10 @@ func TestAReplicaWhoseTimeHasJumpedIsNamedInABusyShard(t *testing.T) {
 	// A pin keeps the shard's clock running.
 	leader.send(&wire.Command{Op: &wire.Command_Pin{Pin: &tampv1.PinRequest{Table: "t"}}})
 	g.run(time.Second)
-	follower.catalog.Apply(&wire.Entry{TimeMs: follower.catalog.TimeMs() | 1<<33})
+	follower.catalog.Apply(&wire.Entry{TimeMs: follower.catalog.Reader().TimeMs() | 1<<33})
 	g.run(compareBusyAfter + time.Second)
-	if !leader.catalog.HasDeadline() || !slices.Equal(leader.catalog.Diverged(), []uint64{follower.cfg.Replica.ID}) {
-		t.Errorf("members %v are named", leader.catalog.Diverged())
+	if !leader.catalog.Reader().HasDeadline() || !slices.Equal(leader.catalog.Reader().Diverged(), []uint64{follower.cfg.Replica.ID}) {
+		t.Errorf("members %v are named", leader.catalog.Reader().Diverged())
 	}
 }
 

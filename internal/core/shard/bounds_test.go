@@ -70,7 +70,7 @@ func (l *lone) workBefore(t *testing.T, id uint64) (work int) {
 	for range 1000 {
 		applied := l.appliedEntries
 		if l.Advance(l.now); l.appliedEntries > applied {
-			work += l.catalog.HiddenWork()
+			work += l.catalog.Reader().HiddenWork()
 		}
 		if l.outcomes[id] != nil {
 			return work
@@ -166,7 +166,7 @@ func (l *lone) fillPartitions(t *testing.T, partitions int) {
 func (l *lone) replaceWindow(lease *wire.Outcome, window int64) *wire.Command {
 	return commitRuns(lease, &tampv1.CommitRequest{Replace: &tampv1.Replacement{
 		RemoveRows: true,
-		TableId:    lease.GetTableId(), Incarnation: l.catalog.Incarnation(), Cells: &tampv1.Cells{MinWindow: &window, MaxWindow: &window},
+		TableId:    lease.GetTableId(), Incarnation: l.catalog.Reader().Incarnation(), Cells: &tampv1.Cells{MinWindow: &window, MaxWindow: &window},
 	}})
 }
 

@@ -31,9 +31,9 @@ func (s *Shard) takeCensus(now time.Duration) {
 	if now < s.census.validUntil {
 		return
 	}
-	c := census{validUntil: now, sizes: s.catalog.DescribeSleepers()}
+	c := census{validUntil: now, sizes: s.catalog.Reader().DescribeSleepers()}
 	c.mergingPaused, c.deletingPaused, c.restingRuns = c.sizes.MergingPausedTables, c.sizes.DeletingPausedTables, c.sizes.RestingBacklogRuns
-	for t := range s.catalog.AwakeTables {
+	for t := range s.catalog.Reader().AwakeTables {
 		c.validUntil += censusLifePerTable
 		t.AddSizes(c.sizes)
 		if t.DroppedAndPaused() {

@@ -35,18 +35,18 @@ func (s *Shard) clean() (more bool) {
 	case len(c.items) > 0:
 		some := c.items[:min(len(c.items), movesPerStep)]
 		for _, item := range some {
-			if !s.catalog.Move(c.lane, item.Owner, item.Ref, item.Data) {
+			if !s.catalog.Storage().Move(c.lane, item.Owner, item.Ref, item.Data) {
 				c.cold = append(c.cold, item)
 			}
 		}
 		c.items = c.items[len(some):]
 	case len(c.cold) > 0:
 		c.items, c.cold = c.cold, nil
-		return s.catalog.Pager().Reading() == 0
-	case !s.catalog.Pager().Writer().Has(c.victim):
+		return s.catalog.Reader().Pager().Reading() == 0
+	case !s.catalog.Reader().Pager().Writer().Has(c.victim):
 		*c = cleaner{}
-	case s.catalog.PrepareRoot(): // A moved item may be freed only as its table is saved.
-		if s.catalog.Pager().Writer().Has(c.victim) {
+	case s.catalog.Storage().PrepareRoot(): // A moved item may be freed only as its table is saved.
+		if s.catalog.Reader().Pager().Writer().Has(c.victim) {
 			c.restsUntil = s.now + cleanerRest
 		}
 		c.victim, c.items = 0, nil
@@ -55,7 +55,7 @@ func (s *Shard) clean() (more bool) {
 }
 
 func (s *Shard) readVictim() {
-	c, disk := &s.cleaner, s.catalog.Pager().Writer()
+	c, disk := &s.cleaner, s.catalog.Reader().Pager().Writer()
 	s.replica.Dropped(disk.TakeDropped())
 	if c.victim, c.lane = disk.Victim(s.paging.cleansHarder); c.victim == 0 {
 		c.restsUntil = s.now + cleanerRest

@@ -28,7 +28,7 @@ type coldCommand struct {
 
 // take is the way in for every command.
 func (l *leader) take(r request) {
-	if r.Command.GetClaim() != nil || !l.catalog.Pager().HasItems() {
+	if r.Command.GetClaim() != nil || !l.catalog.Reader().Pager().HasItems() {
 		l.takeWarm(r)
 		return
 	}
@@ -60,15 +60,15 @@ func (l *leader) takeReplacement(c coldCommand) {
 	case l.cold.spent >= entryLimit.Items:
 		l.cold.deferred = true
 	default:
-		before := l.catalog.TriedWork()
+		before := l.catalog.Reader().TriedWork()
 		c.missed = !l.ready(&c.request)
-		l.cold.spent, l.cold.spender = l.cold.spent+l.catalog.TriedWork()-before, c.queue
+		l.cold.spent, l.cold.spender = l.cold.spent+l.catalog.Reader().TriedWork()-before, c.queue
 	}
 	l.takeOrPark(c)
 }
 
 // readiness is never 0, and changes whenever a plain result that was ready may need something more.
-func (l *leader) readiness() uint64 { return 1 + l.catalog.Sweeps() + l.cold.upsets }
+func (l *leader) readiness() uint64 { return 1 + l.catalog.Storage().Sweeps() + l.cold.upsets }
 
 // noteApplied counts the commands that may change where a table's next runs go.
 func (cold *coldCommands) noteApplied(cmd *wire.Command) {
@@ -81,7 +81,7 @@ func (cold *coldCommands) noteApplied(cmd *wire.Command) {
 
 func (l *leader) ready(r *request) bool {
 	now := l.readiness()
-	if r.readyIn != now && l.catalog.ReadyFor(r.Step()) {
+	if r.readyIn != now && l.catalog.Reader().ReadyFor(r.Step()) {
 		r.readyIn = now
 	}
 	return r.readyIn == now

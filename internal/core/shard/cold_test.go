@@ -19,8 +19,8 @@ func stepOf(lease *wire.Outcome, sequence uint64, runs int) *wire.Command {
 // chill leaves no run in memory.
 func (l *lone) chill() {
 	for range 4 {
-		l.catalog.Checkpoint()
-		l.catalog.ShedIdle()
+		l.catalog.Storage().Checkpoint()
+		l.catalog.Storage().ShedIdle()
 		l.sync(time.Millisecond)
 	}
 }
@@ -69,7 +69,7 @@ func TestADecisionWaitsForRunsThatHaveGoneColdSinceItWasMade(t *testing.T) {
 	l, _ := newLone(t, 0)
 	wantCommitted(t, l.do(t, stepOf(l.do(t, beginIngest("t")), 1, 1)))
 	l.chill()
-	step := &wire.MergeStep{Table: uint64(l.catalog.Table("t").ID()), Positions: []uint64{1}, Round: &wire.MergeRound{}}
+	step := &wire.MergeStep{Table: uint64(l.catalog.Reader().Table("t").ID()), Positions: []uint64{1}, Round: &wire.MergeRound{}}
 	l.leader.decide(&wire.Command{Op: &wire.Command_MergeStep{MergeStep: step}})
 	l.sync(0)
 	l.finishLoads()
@@ -84,16 +84,16 @@ func TestAStepTriesTheNeedsOfFewWideReplacements(t *testing.T) {
 	l, _ := newLone(t, 0)
 	l.do(t, createTable("small"))
 	l.fillPartitions(t, partitions)
-	l.catalog.Checkpoint()
+	l.catalog.Storage().Checkpoint()
 	small := l.replaceWindow(l.do(t, beginIngest("small")), 1)
 	leases := l.all(t, writers, func(int) *wire.Command { return beginIngest("t") })
-	one, tried := l.catalog.Work(l.replaceWindow(leases[0], 1)), 0
+	one, tried := l.catalog.Reader().Work(l.replaceWindow(leases[0], 1)), 0
 	wantAShortStep := func() {
 		t.Helper()
-		if work := l.catalog.TriedWork() - tried; work > 3*one {
+		if work := l.catalog.Reader().TriedWork() - tried; work > 3*one {
 			t.Fatalf("one step tried %d of them", work/one)
 		}
-		tried = l.catalog.TriedWork()
+		tried = l.catalog.Reader().TriedWork()
 	}
 	var ids []uint64
 	for i, lease := range leases {

@@ -84,7 +84,7 @@ func TestAStallCountsFromTheFirstEntryThatWaited(t *testing.T) {
 	l.now += 2 * time.Second
 	l.await(t, second, 0)
 	l.await(t, l.send(beginIngest("absent")), 0)
-	if lead := l.catalog.TimeMs() - first; lead != catalog.MaxClockLeadMs {
+	if lead := l.catalog.Reader().TimeMs() - first; lead != catalog.MaxClockLeadMs {
 		t.Errorf("just after the stall, the clock is %d ms past its first entry", lead)
 	}
 }

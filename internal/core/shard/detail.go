@@ -16,14 +16,14 @@ func (s *Shard) Detail(now time.Duration, table string, pools ...string) *tampv1
 		s.census = census{}
 		return detail
 	}
-	detail.WorstTables = s.catalog.Worst()
+	detail.WorstTables = s.catalog.Reader().Worst()
 	detail.DeepCells, detail.HeldBackTables = s.dispatcher.DeepCells(), s.dispatcher.HeldBackTables()
 	s.takeCensus(now)
 	detail.Backlogs = s.census.backlogs(s.cfg.Shard, pools)
 	if table != "" && rules.ShardOf(table, s.cfg.Genesis.GetShards()) == s.cfg.Shard {
 		detail.Diagnosis = &tampv1.Diagnosis{} // Left empty, it says that there is no such table.
 	}
-	if t := s.catalog.Table(table); t != nil {
+	if t := s.catalog.Reader().Table(table); t != nil {
 		s.dispatcher.SetTime(now)
 		detail.Diagnosis = &tampv1.Diagnosis{Table: t.Status(), Findings: s.dispatcher.Explain(t)}
 		if why := cmp.Or(s.leader.slowLog(), s.leader.throttleJobs()); why != "" {

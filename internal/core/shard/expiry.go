@@ -33,7 +33,7 @@ func (l *leader) appendExpiries(requests []request, timeMs int64) []request {
 		}
 		timeMs = l.shortTerms.sinceMs
 	}
-	overdue := l.catalog.Overdue(timeMs)
+	overdue := l.catalog.Reader().Overdue(timeMs)
 	if len(overdue) == 0 {
 		return requests
 	}
@@ -50,7 +50,7 @@ func (l *leader) spokenFor(proposals ...*proposal) func(counter uint64) bool {
 	waiting := map[uint64]bool{}
 	note := func(r request) {
 		token, _ := r.Token()
-		waiting[l.catalog.KeptOpenBy(token.Counter)] = true
+		waiting[l.catalog.Reader().KeptOpenBy(token.Counter)] = true
 	}
 	for r := range l.queue.All {
 		note(r)
@@ -72,12 +72,12 @@ func (l *leader) spokenFor(proposals ...*proposal) func(counter uint64) bool {
 // noteShortTerm is called as the term ends.
 func (l *leader) noteShortTerm() {
 	s, led := &l.shortTerms, l.now-l.began
-	overdue, unapplied := l.catalog.Overdue(s.sinceMs), l.proposed
+	overdue, unapplied := l.catalog.Reader().Overdue(s.sinceMs), l.proposed
 	if l.unproposed != nil {
 		unapplied = append(slices.Clip(unapplied), l.unproposed)
 	}
 	if led >= l.grace() || len(overdue) == 0 || slices.ContainsFunc(overdue, l.spokenFor(unapplied...)) {
-		*s = shortTerms{sinceMs: l.catalog.TimeMs()}
+		*s = shortTerms{sinceMs: l.catalog.Reader().TimeMs()}
 	} else {
 		s.led += led
 	}

@@ -17,7 +17,7 @@ func (l *lone) failOver(logged ...*wire.Command) {
 	}
 	machine{l.Shard}.Follow()
 	if len(logged) > 0 {
-		machine{l.Shard}.Apply(0, wire.EncodeEntry(&wire.Entry{TimeMs: l.catalog.TimeMs(), Commands: logged}))
+		machine{l.Shard}.Apply(0, wire.EncodeEntry(&wire.Entry{TimeMs: l.catalog.Reader().TimeMs(), Commands: logged}))
 	}
 	machine{l.Shard}.Lead(l.replica.Status().Term)
 }
@@ -25,7 +25,7 @@ func (l *lone) failOver(logged ...*wire.Command) {
 func TestQuickFailoversKeepNoDeadLeaseAlive(t *testing.T) {
 	for _, ticks := range []int{2, 4, 9} {
 		l, _ := newLone(t, 1)
-		for began := l.now; l.catalog.OpenLeases() > 0; {
+		for began := l.now; l.catalog.Reader().OpenLeases() > 0; {
 			if l.now-began > 4*time.Second {
 				t.Fatalf("with terms of %d ticks, a lease of a second is open after %v", ticks, l.now-began)
 			}
@@ -39,7 +39,7 @@ func TestQuickFailoversKeepNoDeadLeaseAlive(t *testing.T) {
 
 func TestQuickFailoversMakeNoWaitingResultLate(t *testing.T) {
 	l, tokens := newLone(t, 1)
-	for terms := 0; len(l.catalog.Overdue(l.catalog.TimeMs())) == 0; terms++ {
+	for terms := 0; len(l.catalog.Reader().Overdue(l.catalog.Reader().TimeMs())) == 0; terms++ {
 		if terms == 100 {
 			t.Fatal("shard time stands still")
 		}

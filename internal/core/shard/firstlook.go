@@ -18,7 +18,7 @@ const (
 
 // mayBeStale reports whether this replica awaits its first look at the store after a cold start.
 func (s *Shard) mayBeStale() bool {
-	return s.catalog.AwaitsLook() || !s.catalog.KnowsLife(s.replica.Generation()) && s.catalog.BeginsEpoch(s.replica.Generations())
+	return s.catalog.Reader().AwaitsLook() || !s.catalog.Reader().KnowsLife(s.replica.Generation()) && s.catalog.Reader().BeginsEpoch(s.replica.Generations())
 }
 
 // mustLook is mayBeStale for commands. After a lapse, the replica itself holds back reads.
@@ -27,7 +27,7 @@ func (l *leader) mustLook() bool { return l.replica.Lapse(l.now) != 0 || l.mayBe
 // reviewLapse has the shipper look at the store after one, and ends it once that is done or needless.
 func (l *leader) reviewLapse() {
 	lapse := l.replica.Lapse(l.now)
-	if chain := l.catalog.Chain(); lapse != 0 && (l.outbox.LookedAfter == lapse || l.replica.LapsedFor() >= lapsePatience || chain.GetNamed() == 0 || !chain.MayRead() || l.mayBeStale()) {
+	if chain := l.catalog.Reader().Chain(); lapse != 0 && (l.outbox.LookedAfter == lapse || l.replica.LapsedFor() >= lapsePatience || chain.GetNamed() == 0 || !chain.MayRead() || l.mayBeStale()) {
 		l.replica.EndLapse(lapse)
 	}
 	l.outbox.Lapse = l.replica.Lapse(l.now)
@@ -80,7 +80,9 @@ func (l *leader) tickFirstLook() {
 }
 
 // stopClock keeps shard time where it is, and puts off expiries as at the start of a term.
-func (l *leader) stopClock() { l.clock, l.began = newLeaseClock(l.now, l.catalog.TimeMs()), l.now }
+func (l *leader) stopClock() {
+	l.clock, l.began = newLeaseClock(l.now, l.catalog.Reader().TimeMs()), l.now
+}
 
 func (s *Shard) describeFirstLook(status *tampv1.ChainStatus) {
 	status.AwaitsLook = s.leader != nil && (s.outbox.Lapse != 0 || s.mayBeStale())

@@ -10,7 +10,7 @@ type garbageLag struct {
 	set         bool
 }
 
-// measure takes the results of Catalog.OldestDue. It never errs on the long side.
+// measure takes the results of Reader.OldestDue. It never errs on the long side.
 func (l *garbageLag) measure(now time.Duration, removedMs, dueBeforeMs int64, found bool) (ms uint64) {
 	if !found || !l.set || removedMs > l.dueBeforeMs || dueBeforeMs < l.dueBeforeMs {
 		*l = garbageLag{dueBeforeMs, now, found}

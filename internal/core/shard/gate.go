@@ -49,7 +49,7 @@ func (m machine) Expect(data []byte) bool { return m.ready(data, nil) }
 
 // ready is given the leader if the entry is its oldest proposal.
 func (m machine) ready(data []byte, of *leader) bool {
-	if m.old != nil || !m.catalog.Pager().HasItems() {
+	if m.old != nil || !m.catalog.Reader().Pager().HasItems() {
 		return true
 	}
 	if m.store.Congested() {
@@ -59,7 +59,7 @@ func (m machine) ready(data []byte, of *leader) bool {
 		return of.nextIsReady()
 	}
 	entry, err := wire.ReadEntry(data)
-	return err != nil || m.catalog.Ready(&entry)
+	return err != nil || m.catalog.Reader().Ready(&entry)
 }
 
 func (s *Shard) tickPaging() {
@@ -74,30 +74,30 @@ func (s *Shard) tickPaging() {
 		s.replica.SaveSnapshotSoon()
 	}
 	if s.now-p.sweptAt >= sweepEvery {
-		s.catalog.ShedIdle()
+		s.catalog.Storage().ShedIdle()
 	}
-	s.catalog.KeepWithin(p.budget)
+	s.catalog.Storage().KeepWithin(p.budget)
 	s.spillInAnOutage()
 }
 
 // spillInAnOutage leaves alone the ingests that the next link will soon settle.
 func (s *Shard) spillInAnOutage() {
 	p := &s.paging
-	if settled := s.catalog.Chain().GetSettled(); settled != p.settled {
+	if settled := s.catalog.Reader().Chain().GetSettled(); settled != p.settled {
 		p.settled, p.settledAt = settled, s.now
 	} else if s.now-p.settledAt >= outageAfter {
-		s.catalog.SpillIngests(p.budget)
+		s.catalog.Storage().SpillIngests(p.budget)
 	}
 }
 
 // page ends each step of the shard. It reports whether there is more to do at once.
 func (s *Shard) page() (more bool) {
-	p, sweeps := &s.paging, s.catalog.Sweeps()
+	p, sweeps := &s.paging, s.catalog.Storage().Sweeps()
 	if p.checked != s.appliedEntries {
 		p.checked = s.appliedEntries
-		s.catalog.KeepWithin(p.budget)
+		s.catalog.Storage().KeepWithin(p.budget)
 	}
-	if more = s.catalog.Shed(); s.catalog.Sweeps() != sweeps {
+	if more = s.catalog.Storage().Shed(); s.catalog.Storage().Sweeps() != sweeps {
 		// Whoever waits must try again before the next, or lose what has arrived so far.
 		p.sweptAt, more = s.now, true
 		s.leader.retryCold()
@@ -108,7 +108,7 @@ func (s *Shard) page() (more bool) {
 }
 
 func (s *Shard) loadWanted() {
-	from := s.catalog.Pager()
+	from := s.catalog.Reader().Pager()
 	for wanted := from.TakeWanted(); len(wanted) > 0; {
 		n := 1
 		for n < min(len(wanted), itemsPerLoad) && wanted[n].Segment == wanted[0].Segment && wanted[n].Offset-wanted[n-1].Offset < 2*wanted[n-1].Length {

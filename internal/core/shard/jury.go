@@ -41,7 +41,7 @@ func (l *leader) decide(cmd *wire.Command) { l.decisions = append(l.decisions, c
 func (l *leader) hearBallot(member uint64, ballot *wire.Ballot) {
 	j := &l.jury
 	if j.ballots == nil {
-		j.ballots, j.named = map[uint64][]*wire.Ballot{}, l.catalog.Diverged()
+		j.ballots, j.named = map[uint64][]*wire.Ballot{}, l.catalog.Reader().Diverged()
 	}
 	earlier := slices.DeleteFunc(j.ballots[member], func(b *wire.Ballot) bool { return b.GetIndex() == ballot.GetIndex() })
 	j.ballots[member] = append(earlier[max(0, len(earlier)+1-keptBallots):], ballot)
@@ -84,7 +84,7 @@ func (l *leader) judge(index uint64) {
 			l.replica.SendBallot(member, verdict)
 		}
 	}
-	chain, own := l.catalog.Chain(), heard[l.cfg.Replica.ID]
+	chain, own := l.catalog.Reader().Chain(), heard[l.cfg.Replica.ID]
 	if link := own.GetLink(); link > max(l.jury.agreed, chain.GetAgreed().GetCount()) && own.GetDigest() == right.GetDigest() {
 		l.jury.agreed = link
 		step := &wire.ChainStep{Tenure: chain.GetTenure(), Step: &wire.ChainStep_Agreed{Agreed: &wire.LinkDigest{Count: link, Digest: own.GetDigest()}}}
@@ -113,7 +113,7 @@ func (l *leader) rightAmong(heard map[uint64]*wire.Ballot) *wire.Ballot {
 		switch {
 		case refereed && referee.Replayed && referee.Digest == b.GetDigest(),
 			refereed && !referee.Replayed && undisputed,
-			(replicas == 1 || !l.catalog.HasStore()) && undisputed && len(heard) == replicas:
+			(replicas == 1 || !l.catalog.Reader().HasStore()) && undisputed && len(heard) == replicas:
 			return b
 		}
 	}

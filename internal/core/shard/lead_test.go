@@ -67,7 +67,7 @@ func (c *crowd) ingest(runs int) {
 			c.windows++
 			cell.window = c.windows
 		}
-		c.commit(&tampv1.Token{Incarnation: c.catalog.Incarnation(), Counter: c.counter, TableId: uint64(c.table)}, cell.window, 1000, 0)
+		c.commit(&tampv1.Token{Incarnation: c.catalog.Reader().Incarnation(), Counter: c.counter, TableId: uint64(c.table)}, cell.window, 1000, 0)
 		c.counter, c.unspent, cell.runs = c.counter+1, c.unspent-1, cell.runs+1
 		if cell.runs%10 == 0 {
 			c.add(c.claim().Request())
@@ -99,7 +99,7 @@ func BenchmarkLead(b *testing.B) {
 	c := &crowd{lone: loneAt(wire.ReleaseLevel), random: rand.New(rand.NewPCG(rand.Uint64(), 0))}
 	c.send(createTable("t"))
 	c.sync(0)
-	c.table, c.env = c.catalog.Table("t").ID(), c
+	c.table, c.env = c.catalog.Reader().Table("t").ID(), c
 	for number := c.ids + 1; c.windows < int64(b.N); number++ {
 		c.forward = &wire.Forward{Door: 1, Number: number}
 		c.answerLeases()

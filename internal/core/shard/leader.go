@@ -28,7 +28,7 @@ const blockedRetryMs = 2000
 
 // A leader is a shard's state for one term of leadership. Doors resend whatever is lost with it.
 type leader struct {
-	crowdings uint64 // How often a table has passed its limit of runs under this leader. Each time, writers must forget what they cached: see epoch.
+	crowdings uint64 // How often a table has passed its limit of runs under this leader. Each time, writers must forget what they cached: see cacheVersion.
 
 	*Shard
 	term          uint64
@@ -78,6 +78,7 @@ type request struct {
 	attempt bool // It is a job's result.
 	// For a grant: see Dispatcher.Packmates.
 	packmates uint32
+	table     catalog.TableID // For a result.
 }
 
 // own returns the request for a command of the leader's own.
@@ -92,7 +93,7 @@ type proposal struct {
 
 func newLeader(s *Shard, term uint64) *leader {
 	l := &leader{
-		Shard: s, term: term, clock: newLeaseClock(s.now, s.catalog.TimeMs()), began: s.now, tickedAt: s.now,
+		Shard: s, term: term, clock: newLeaseClock(s.now, s.catalog.Reader().TimeMs()), began: s.now, tickedAt: s.now,
 	}
 	l.linkDoors()
 	return l
@@ -104,13 +105,13 @@ func (l *leader) receive(from uint64, f *wire.Forward) {
 		return
 	}
 	l.dispatcher.HearUsualJobs(f.GetUsualJobs())
-	l.dispatcher.HearWorkers(f.GetWorkerKinds())
+	l.dispatcher.HearWorkers(from, f.GetWorkerKinds())
 	for id, asked := range f.Requests {
 		r := request{requestID: requestID{f.GetDoor(), id}, link: link, Request: asked}
 		if resent := !link.pending.Add(r.id); resent {
 			continue
 		}
-		if r.Command.GetLevel() > l.catalog.Level() {
+		if r.Command.GetLevel() > l.catalog.Reader().Level() {
 			l.confirmLevel(r)
 		} else {
 			l.take(r)
@@ -122,7 +123,7 @@ func (l *leader) receive(from uint64, f *wire.Forward) {
 // deposed, and does not know it yet, may have missed the end of an upgrade.
 func (l *leader) confirmLevel(r request) {
 	l.replica.Read(l.now, func(err error) {
-		switch refusal := l.catalog.RefuseAboveLevel(r.Command); {
+		switch refusal := l.catalog.Reader().RefuseAboveLevel(r.Command); {
 		case l.leader != l: // The door sends it to the next leader.
 		case err != nil:
 			l.answer(r, wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, "the shard's leader cannot confirm its level for now"))
@@ -145,14 +146,14 @@ func (l *leader) takeWarm(r request) {
 		l.receiveClaim(r, claim)
 	} else if cmd.GetRenew() != nil {
 		l.renewals = append(l.renewals, r)
-	} else if record := cmd.GetCopyCluster(); record != nil && !l.catalog.NeedsCopy(record) {
-		l.answer(r, &wire.Outcome{Cluster: l.catalog.Cluster()}) // Most copies change nothing, and need no entry.
+	} else if record := cmd.GetCopyCluster(); record != nil && !l.catalog.Reader().NeedsCopy(record) {
+		l.answer(r, &wire.Outcome{Cluster: l.catalog.Reader().Cluster()}) // Most copies change nothing, and need no entry.
 	} else if refusal := l.admit(cmd); refusal != nil {
 		l.throttledCalls++
 		l.answer(r, refusal)
 	} else {
 		l.declined.add(l.now, cmd.GetDecline())
-		r.work = l.catalog.Work(cmd)
+		r.work = l.catalog.Reader().Work(cmd)
 		l.queue.AddHeavy(l.queueOf(r), r, r.Size(), r.work)
 	}
 }
@@ -160,13 +161,13 @@ func (l *leader) takeWarm(r request) {
 // takeResult needs no admission, since overload never refuses a result.
 func (l *leader) takeResult(r request) {
 	// Until its generation is recorded, an epoch may be about to begin, and the answer then waits for a link.
-	if earlier := l.catalog.Committed(r.Result); earlier != nil && l.catalog.KnowsLife(l.replica.Generation()) {
+	if earlier := l.catalog.Committed(r.Result); earlier != nil && l.catalog.Reader().KnowsLife(l.replica.Generation()) {
 		// A closed lease has no table, so all such copies would share one queue, and one turn among thousands.
 		l.answer(r, earlier)
 		return
 	}
 	queue := l.queueOf(r)
-	r.work, r.attempt = l.catalog.WorkOfResult(r.Result), queue.Attempts
+	r.work, r.attempt, r.table = l.catalog.Reader().WorkOfResult(r.Result), queue.Attempts, catalog.TableID(queue.Table)
 	l.queue.AddHeavy(queue, r, len(r.Result), r.work)
 }
 
@@ -176,11 +177,11 @@ func claimID(claim *wire.Claim) catalog.ClaimID {
 
 // receiveClaim answers at once if an earlier leader, or a lost report, already served the claim.
 func (l *leader) receiveClaim(r request, claim *wire.Claim) {
-	if earlier := l.catalog.Granted(r.Command.GetOwner(), claimID(claim)); earlier != nil {
+	if earlier := l.catalog.Reader().Granted(r.Command.GetOwner(), claimID(claim)); earlier != nil {
 		l.answer(r, earlier)
 		return
 	}
-	if build := claim.GetPoll().GetBuild(); catalog.Blocked(l.catalog.Settings(), build) {
+	if build := claim.GetPoll().GetBuild(); catalog.Blocked(l.catalog.Reader().Settings(), build) {
 		refusal := wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, "an operator has blocked the build %q", build)
 		refusal.Refusal.RetryAfterMs = blockedRetryMs
 		l.answer(r, refusal)
@@ -196,10 +197,10 @@ func (l *leader) receiveClaim(r request, claim *wire.Claim) {
 // attempts have a queue of their own, so that finished work never waits behind a backlog of its writers.
 func (l *leader) queueOf(r request) batcher.Queue {
 	if token, ok := r.Token(); ok {
-		table, attempt := l.catalog.TableOfToken(token)
+		table, attempt := l.catalog.Reader().TableOfToken(token)
 		return batcher.Queue{Table: uint64(table), Attempts: attempt}
 	}
-	return batcher.Queue{Table: uint64(l.catalog.TableOf(r.Command))}
+	return batcher.Queue{Table: uint64(l.catalog.Reader().TableOf(r.Command))}
 }
 
 // backlog returns how many entries the waiting commands would fill.
@@ -232,7 +233,7 @@ func (l *leader) cut() *proposal {
 	if fresh {
 		requests = l.gather()
 	}
-	needsTime := l.catalog.HasDeadline()
+	needsTime := l.catalog.Reader().HasDeadline()
 	if len(requests) == 0 && !l.owesEntry && !l.dispatcher.AgeDue() && (!needsTime || !l.clock.tickDue(l.now, l.began)) {
 		l.keepSpare(requests)
 		return nil
@@ -240,7 +241,7 @@ func (l *leader) cut() *proposal {
 	if l.owesEntry = false; l.unleased {
 		l.stopClock()
 	}
-	entry := &wire.Entry{TimeMs: l.clock.read(l.now, l.catalog.TimeMs())}
+	entry := &wire.Entry{TimeMs: l.clock.read(l.now, l.catalog.Reader().TimeMs())}
 	l.dispatcher.StampAge(entry)
 	if fresh {
 		requests = l.appendExpiries(requests, entry.GetTimeMs())
@@ -248,7 +249,7 @@ func (l *leader) cut() *proposal {
 	var bytes int
 	requests, l.carried, bytes = l.fit(requests)
 	if len(requests) > 0 && l.outbox.StoreClock != nil {
-		if entry.UnixMs = l.outbox.StoreClock(); entry.UnixMs < 0 && l.catalog.Level() < wire.Level4 {
+		if entry.UnixMs = l.outbox.StoreClock(); entry.UnixMs < 0 && l.catalog.Reader().Level() < wire.Level4 {
 			entry.UnixMs = 0
 		}
 	}
@@ -276,7 +277,7 @@ func (l *leader) gather() []request {
 	if l.tidying {
 		return requests
 	}
-	if tidy := l.catalog.NextTidy(); tidy != nil {
+	if tidy := l.catalog.Reader().NextTidy(); tidy != nil {
 		requests, l.tidying = append(requests, own(tidy)), true
 	}
 	return requests
@@ -306,10 +307,10 @@ func (l *leader) appendDecisions(requests []request) []request {
 	}
 	for taken := (batcher.Size{}); len(l.decisions) > 0 && !taken.Reaches(entryLimit); l.decisions = l.decisions[1:] {
 		// A step may have waited behind other decisions, and nothing keeps its runs in memory until it is applied.
-		if next := l.decisions[0]; next.GetMergeStep() != nil && !l.catalog.ReadyFor(next.Step()) {
+		if next := l.decisions[0]; next.GetMergeStep() != nil && !l.catalog.Reader().ReadyFor(next.Step()) {
 			break
 		}
-		r := request{Request: l.decisions[0].Request(), work: l.catalog.Work(l.decisions[0])}
+		r := request{Request: l.decisions[0].Request(), work: l.catalog.Reader().Work(l.decisions[0])}
 		requests, taken = append(requests, r), batcher.Size{Items: taken.Items + r.work, Bytes: taken.Bytes + r.Size()}
 	}
 	return requests
@@ -317,7 +318,7 @@ func (l *leader) appendDecisions(requests []request) []request {
 
 // watchLives has a recovery logged at once. Otherwise members that reboot in turn beside an idle log would add up to a cold start.
 func (l *leader) watchLives() {
-	if lives := l.replica.Generations(); len(l.proposed) == 0 && l.catalog.KnowsOnlySomeLives(lives) {
+	if lives := l.replica.Generations(); len(l.proposed) == 0 && l.catalog.Reader().KnowsOnlySomeLives(lives) {
 		l.checkedLives, l.owesEntry = false, true
 	}
 }
@@ -328,7 +329,7 @@ func (l *leader) appendLives(requests []request) []request {
 		return requests
 	}
 	l.checkedLives = true
-	if lives := l.replica.Generations(); !l.catalog.KnowsLives(lives) {
+	if lives := l.replica.Generations(); !l.catalog.Reader().KnowsLives(lives) {
 		op := &wire.Command_RecordLives{RecordLives: &wire.RecordLives{Lives: lives}}
 		return append(requests, own(&wire.Command{Op: op}))
 	}
@@ -362,7 +363,7 @@ func (l *leader) appendGrants(requests []request) []request {
 		r.packmates = l.dispatcher.Packmates()
 		r.Command = &wire.Command{Owner: r.Command.GetOwner(), Op: &wire.Command_Grant{Grant: grant}}
 		if grant.GetRound() != nil {
-			r.work = l.catalog.Work(r.Command)
+			r.work = l.catalog.Reader().Work(r.Command)
 			taken = batcher.Size{Items: taken.Items + r.work, Bytes: taken.Bytes + grant.GetRound().SizeVT()}
 		}
 		requests = append(requests, r)
@@ -380,7 +381,7 @@ func (l *leader) applyNext() {
 		l.batches.Add(n)
 	}
 	l.appliedCommands += uint64(len(p.requests))
-	settled := l.catalog.Chain().GetSettled()
+	settled := l.catalog.Reader().Chain().GetSettled()
 	l.replies = slices.Grow(l.replies[:0], len(p.requests))[:len(p.requests)]
 	l.catalog.ApplySteps(p.entry, func(i int) wire.Step { return p.requests[i].Step() }, l.replies)
 	l.reviewStoreLease()
@@ -388,13 +389,14 @@ func (l *leader) applyNext() {
 		l.crowdings++
 	}
 	for i, reply := range l.replies {
+		l.count(&p.requests[i], reply.Outcome)
 		l.advise(&p.requests[i], &reply)
 		l.reply(&p.requests[i], reply)
 	}
 	l.settle(p)
 	clear(l.replies)
 	l.keepSpare(p.requests)
-	if l.catalog.Chain().GetSettled() != settled {
+	if l.catalog.Reader().Chain().GetSettled() != settled {
 		l.releaseWithheld()
 	}
 }

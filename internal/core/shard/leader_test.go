@@ -135,7 +135,7 @@ func TestAResultThatWaitedPastItsLeaseSurvivesAChangeOfLeader(t *testing.T) {
 		l.send(commitOf(token))
 	}
 	last := tokens[len(tokens)-1]
-	for len(l.catalog.Overdue(l.catalog.TimeMs())) == 0 {
+	for len(l.catalog.Reader().Overdue(l.catalog.Reader().TimeMs())) == 0 {
 		l.sync(500 * time.Millisecond)
 	}
 	// The queue goes with the leader. Another door's command then arrives before the result is resent.
@@ -149,7 +149,7 @@ func TestAResultThatWaitedPastItsLeaseSurvivesAChangeOfLeader(t *testing.T) {
 	for range 10 {
 		l.sync(100 * time.Millisecond)
 	}
-	if open := l.catalog.OpenLeases(); open != 0 {
+	if open := l.catalog.Reader().OpenLeases(); open != 0 {
 		t.Fatalf("a second later, %d leases that nobody spoke for are still open", open)
 	}
 }

@@ -8,7 +8,7 @@ import "github.com/quarrystone/tamp/internal/core/pager"
 
 // applyOrLose reports whether the whole of a change to the catalog was made.
 func (s *Shard) applyOrLose(change func()) bool {
-	site := s.catalog.ChainSite()
+	site := s.catalog.Reader().ChainSite()
 	err := pager.Guard(func() error { change(); return nil })
 	if err == nil {
 		return true

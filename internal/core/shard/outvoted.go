@@ -19,7 +19,7 @@ import (
 var errOutvoted = fmt.Errorf(`this node's replica differs from the others, see "tamp status": %w`, replica.ErrNoLeader)
 
 func (s *Shard) outvoted() bool {
-	named := s.catalog.Diverged()
+	named := s.catalog.Reader().Diverged()
 	return s.agreement.damaged || slices.Contains(named, s.cfg.Replica.ID) && 2*len(named) < len(s.replica.Holders())
 }
 
@@ -53,10 +53,10 @@ func (s *Shard) handOverIfOutvoted() {
 		s.othersServedAt = s.now
 	}
 	// It first logs who is wrong, which tells it whom to hand over to.
-	if s.leader == nil || !s.outvoted() || !slices.Contains(s.catalog.Diverged(), s.cfg.Replica.ID) {
+	if s.leader == nil || !s.outvoted() || !slices.Contains(s.catalog.Reader().Diverged(), s.cfg.Replica.ID) {
 		return
 	}
-	sound := slices.DeleteFunc(s.replica.KeepingUp(), func(member uint64) bool { return slices.Contains(s.catalog.Diverged(), member) })
+	sound := slices.DeleteFunc(s.replica.KeepingUp(), func(member uint64) bool { return slices.Contains(s.catalog.Reader().Diverged(), member) })
 	// One that is not named may only be a copy which has yet to be compared.
 	if i := slices.IndexFunc(sound, s.leader.jury.wasRight); i >= 0 {
 		s.HandOver(sound[i])

@@ -18,7 +18,7 @@ func TestAReplicaThatDiffersFromAMajorityNeitherLeadsNorAnswers(t *testing.T) {
 	named := damaged.cfg.Replica.ID
 	read := func(member uint64) error {
 		result, m := errors.New("the read did not end"), g[member-1]
-		m.Read(m.now, func(_ *catalog.Catalog, err error) { result = err })
+		m.Read(m.now, func(_ *catalog.Reader, err error) { result = err })
 		g.run(time.Second)
 		return result
 	}
@@ -29,7 +29,7 @@ func TestAReplicaThatDiffersFromAMajorityNeitherLeadsNorAnswers(t *testing.T) {
 	}
 	// A restart has mended it.
 	var saved bytes.Buffer
-	_, _ = follower.catalog.Freeze().WriteTo(&saved)
+	_, _ = follower.catalog.Storage().Freeze().WriteTo(&saved)
 	mended, err := Decode(&saved, segment.NewMemory(), legacy.Opener{})
 	if err != nil {
 		t.Fatal(err)
@@ -47,8 +47,8 @@ func TestWithNoMajorityEitherWayAllServe(t *testing.T) {
 	leader.send(createTable("u"))
 	g.run(2*compareRestingEvery + 2*time.Second)
 	for _, m := range g {
-		if m.outvoted() || len(m.catalog.Diverged()) < 2 {
-			t.Errorf("member %d is outvoted: %t, and names %v", m.cfg.Replica.ID, m.outvoted(), m.catalog.Diverged())
+		if m.outvoted() || len(m.catalog.Reader().Diverged()) < 2 {
+			t.Errorf("member %d is outvoted: %t, and names %v", m.cfg.Replica.ID, m.outvoted(), m.catalog.Reader().Diverged())
 		}
 	}
 }
@@ -87,7 +87,7 @@ func TestKnownBugADamagedReplicaAnswersUntilItIsCompared(t *testing.T) {
 	m := g[g.run(5*time.Second)%3] // A follower.
 	m.catalog.Apply(&wire.Entry{Commands: []*wire.Command{createTable("never made")}})
 	var wrong error
-	m.Read(m.now, func(c *catalog.Catalog, err error) {
+	m.Read(m.now, func(c *catalog.Reader, err error) {
 		if err == nil && c.Table("never made") != nil {
 			wrong = errors.New("a replica answered from a state that no other has")
 		}

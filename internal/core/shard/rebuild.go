@@ -76,7 +76,7 @@ func (s *Shard) rebuildIfDue() {
 	case s.replica.Status().Stateless:
 		s.env.Rebuild(&Rebuild{Rebuild: request, Site: s.paging.lastSite, unshipped: s.outbox.Frozen()})
 	default:
-		s.env.Rebuild(&Rebuild{Rebuild: request, Site: s.catalog.ChainSite(), unshipped: s.outbox.Frozen()})
+		s.env.Rebuild(&Rebuild{Rebuild: request, Site: s.catalog.Reader().ChainSite(), unshipped: s.outbox.Frozen()})
 	}
 }
 

@@ -28,12 +28,12 @@ type doorLink struct {
 	heardAt      time.Duration
 	shortage     *wire.Shortage
 
-	pending    idset.Set // The door's requests that have no outcome yet, so that a resend is not queued again.
-	replies    []wire.Reply
-	offered    []*wire.Offer
-	epoch      uint64
-	reportedAt time.Duration
-	reports    uint64 // The latest number. One is skipped to tell the door of a loss.
+	pending      idset.Set // The door's requests that have no outcome yet, so that a resend is not queued again.
+	replies      []wire.Reply
+	offered      []*wire.Offer
+	cacheVersion uint64
+	reportedAt   time.Duration
+	reports      uint64 // The latest number. One is skipped to tell the door of a loss.
 }
 
 // linkDoors keeps a link to the door of each member of the placement.
@@ -72,7 +72,7 @@ func (l *leader) answer(r request, outcome *wire.Outcome) { l.reply(&r, outcome.
 
 func (l *leader) reply(r *request, reply wire.Reply) {
 	if r.link != nil && !l.withhold(r, reply) {
-		l.deliver(r, l.catalog.WithoutDisowning(reply))
+		l.deliver(r, l.catalog.Reader().WithoutDisowning(reply))
 	}
 }
 
@@ -109,21 +109,21 @@ func (l *leader) report() (more bool) {
 		l.offers, more = l.dispatcher.Offers()
 	}
 	forOthers := l.dispatcher.ForOtherDoors(l.offers)
-	epoch := l.epoch()
+	cacheVersion := l.cacheVersion()
 	bestReach, bestEchoDelayMs := l.bestOfDoors()
 	for _, link := range l.doors {
 		offers := forOthers
 		if link.member == l.cfg.Replica.ID {
 			offers = l.offers
 		}
-		if len(link.replies) == 0 && link.epoch == epoch && l.now-link.reportedAt < timing.Report && !hasNewFormat(offers, link.offered) {
+		if len(link.replies) == 0 && link.cacheVersion == cacheVersion && l.now-link.reportedAt < timing.Report && !hasNewFormat(offers, link.offered) {
 			continue
 		}
-		link.offered, link.reportedAt, link.epoch = offers, l.now, epoch
+		link.offered, link.reportedAt, link.cacheVersion = offers, l.now, cacheVersion
 		for first, rest := true, link.replies; first || len(rest) > 0; first = false {
 			link.reports++
 			report := &wire.Report{
-				Shard: l.cfg.Shard, Term: l.term, Number: link.reports, Epoch: epoch, Door: link.door, EchoMs: link.echoMs,
+				Shard: l.cfg.Shard, Term: l.term, Number: link.reports, Epoch: cacheVersion, Door: link.door, EchoMs: link.echoMs,
 				Offers: offers, BestReach: bestReach, LagMs: uint32(l.lag.Milliseconds()),
 				Stalled: l.entryTicks >= slowEntryTicks, BestEchoDelayMs: bestEchoDelayMs,
 			}

@@ -27,12 +27,12 @@ func (s *Shard) paceTidying() {
 			s.replica.SaveSnapshotSoon()
 			s.replica.SaveSnapshotIfDropped()
 		}
-		stored, live := s.catalog.Pager().Writer().Bytes()
-		stored, live = stored+s.catalog.SpilledBytes(), live+s.catalog.SpilledBytes()
+		stored, live := s.catalog.Reader().Pager().Writer().Bytes()
+		stored, live = stored+s.catalog.Storage().SpilledBytes(), live+s.catalog.Storage().SpilledBytes()
 		if p.tightFileBytes > stored+reclaimFromBytes {
 			p.cleansHarder = false
 			if s.replica.SaveSnapshotIfDropped(); s.now-p.sweptAt >= tightSweepEvery {
-				s.catalog.ShedIdle()
+				s.catalog.Storage().ShedIdle()
 			}
 		}
 		pause = p.tightFileBytes > stored+maxUnreclaimedBytes || s.cleaner.victim != 0 && stored-live > live/4+maxUnreclaimedBytes

@@ -19,12 +19,12 @@ func TestADropOnATightDiskWaitsUntilWhatItHasFreedIsGone(t *testing.T) {
 	}
 	l.SetTightDisk(2 * maxUnreclaimedBytes)
 	l.sync(replica.TickInterval)
-	l.do(t, &wire.Command{Op: &wire.Command_DropTable{DropTable: &tampv1.DropTableRequest{Table: "t", Id: uint64(l.catalog.Table("t").ID())}}})
+	l.do(t, &wire.Command{Op: &wire.Command_DropTable{DropTable: &tampv1.DropTableRequest{Table: "t", Id: uint64(l.catalog.Reader().Table("t").ID())}}})
 	for _, waits := range []bool{true, false} {
 		for range 10 {
 			l.sync(replica.TickInterval)
 		}
-		if l.catalog.Tidying() != waits {
+		if l.catalog.Reader().Tidying() != waits {
 			t.Fatalf("the drop should wait: %v", waits)
 		}
 		l.SetTightDisk(maxUnreclaimedBytes)
@@ -35,10 +35,10 @@ func TestAFollowerWhoseRoomStaysTakenGoesOnApplying(t *testing.T) {
 	g, _, follower := ledTrio()
 	follower.SetTightDisk(2 * maxUnreclaimedBytes)
 	tidy := (&wire.Command{Op: &wire.Command_Tidy{Tidy: 1}}).Step()
-	if g.run(replica.TickInterval); follower.catalog.ReadyFor(tidy) {
+	if g.run(replica.TickInterval); follower.catalog.Reader().ReadyFor(tidy) {
 		t.Error("it does not wait for room at all")
 	}
-	if g.run(2 * longestFollowerPause); !follower.catalog.ReadyFor(tidy) || follower.WaitedForRoom() == 0 {
+	if g.run(2 * longestFollowerPause); !follower.catalog.Reader().ReadyFor(tidy) || follower.WaitedForRoom() == 0 {
 		t.Error("all its tables still wait, or its readers are not hurried")
 	}
 }

@@ -31,16 +31,16 @@ type withheld struct {
 
 // withhold reports whether a reply must wait, and if so takes it over.
 func (l *leader) withhold(r *request, reply wire.Reply) bool {
-	link := l.catalog.AwaitedLink(r.Request, reply)
+	link := l.catalog.Reader().AwaitedLink(r.Request, reply)
 	if r.attempt { // A job's rows are in its inputs too.
 		link = 0
 	}
 	// The lease may have ended since the request was taken. A request to try again tells nothing.
 	unleased := l.awaitsStoreLease(r) && reply.Outcome.GetRefusal().GetCode() != tampv1.RefusalCode_REFUSAL_CODE_THROTTLED
-	if !unleased && l.catalog.Chain().IsSettled(link) {
+	if !unleased && l.catalog.Reader().Chain().IsSettled(link) {
 		return false
 	}
-	l.withheld = l.hold(l.withheld, withheld{request: *r, reply: reply, link: link, tenure: l.catalog.Chain().GetTenure(), since: l.now, unleased: unleased})
+	l.withheld = l.hold(l.withheld, withheld{request: *r, reply: reply, link: link, tenure: l.catalog.Reader().Chain().GetTenure(), since: l.now, unleased: unleased})
 	return true
 }
 
@@ -62,7 +62,7 @@ func (*leader) hold(list []withheld, w withheld) []withheld {
 
 // releaseWithheld is called at each tick, and after each step of the chain.
 func (l *leader) releaseWithheld() {
-	waiting, chain := l.withheld, l.catalog.Chain()
+	waiting, chain := l.withheld, l.catalog.Reader().Chain()
 	l.withheld = nil
 	var again []request
 	waiting = slices.DeleteFunc(waiting, func(w withheld) bool {
@@ -76,7 +76,7 @@ func (l *leader) releaseWithheld() {
 		case chain.IsSettled(w.link):
 			l.deliver(&w.request, w.reply)
 		case settling && chain.Phase() == chainstate.Lost:
-			l.deliver(&w.request, l.catalog.RefuseWrite().Reply(w.id))
+			l.deliver(&w.request, l.catalog.Reader().RefuseWrite().Reply(w.id))
 		case settling && l.now-w.since >= settlePatience:
 			l.deliver(&w.request, wire.Throttle(shortageRetryMs, "the change is not yet saved to the store: %s", cmp.Or(l.outbox.Trouble, `see "tamp status"`)).Reply(w.id))
 		default:

@@ -123,7 +123,7 @@ func (s *Shard) Forward(now time.Duration, from uint64, f *wire.Forward) {
 }
 
 // Read calls done, from Advance, once the catalog holds everything acknowledged before this call.
-func (s *Shard) Read(now time.Duration, done func(*catalog.Catalog, error)) {
+func (s *Shard) Read(now time.Duration, done func(*catalog.Reader, error)) {
 	s.replica.Read(now, func(err error) {
 		if err == nil && s.outvoted() {
 			err = errOutvoted
@@ -132,7 +132,7 @@ func (s *Shard) Read(now time.Duration, done func(*catalog.Catalog, error)) {
 			done(nil, err)
 			return
 		}
-		done(s.Readable(), nil)
+		done(s.Readable().Reader(), nil)
 	})
 }
 
@@ -216,20 +216,20 @@ func (s *Shard) Status() *tampv1.ShardStatus {
 	status := &tampv1.ShardStatus{
 		State: r.State, Leader: r.Leader, Term: r.Term, AppliedIndex: r.Applied, Seat: r.Seat, SeatEpoch: r.Epoch, FinishedGrowth: r.FinishedGrowth,
 		WaitingFor: r.WaitingFor, Recovery: r.Recovery, Syncs: r.Syncs, Snapshots: r.Snapshots, Damaged: r.Damaged, Unmended: describeUnmended(r),
-		AppliedEntries: s.appliedEntries, AppliedCommands: s.appliedCommands, ThrottledCalls: s.throttledCalls, MergedRuns: s.catalog.MergedRuns(),
+		AppliedEntries: s.appliedEntries, AppliedCommands: s.appliedCommands, ThrottledCalls: s.throttledCalls, MergedRuns: s.catalog.Reader().MergedRuns(),
 	}
-	s.catalog.Describe(status)
-	status.ColdReads, status.StalledReads = s.catalog.Pager().Counts()
+	s.catalog.Reader().Describe(status)
+	status.ColdReads, status.StalledReads = s.catalog.Reader().Pager().Counts()
 	if status.Chain != nil {
-		s.outbox.Describe(s.now, s.catalog.Settings().GetShipEveryMs(), status.Chain)
+		s.outbox.Describe(s.now, s.catalog.Reader().Settings().GetShipEveryMs(), status.Chain)
 		s.describeFirstLook(status.Chain)
 		s.describeStoreLease(status.Chain)
-		s.catalog.DescribeMoves(status.Chain)
+		s.catalog.Reader().DescribeMoves(status.Chain)
 	}
-	status.Replaying, status.Level = s.replay.underWay(r), s.catalog.Level()
+	status.Replaying, status.Level = s.replay.underWay(r), s.catalog.Reader().Level()
 	if s.leader != nil {
 		s.census.describe(status)
-		removedMs, dueBeforeMs, found := s.catalog.OldestDue()
+		removedMs, dueBeforeMs, found := s.catalog.Reader().OldestDue()
 		status.GarbageLagMs = s.garbageLag.measure(s.now, removedMs, dueBeforeMs, found)
 		status.Throttled = cmp.Or(s.leader.slowLog(), s.leader.throttleJobs(), s.leader.shortage(0), s.dispatcher.ThrottleIngests(s.leader.backlog()))
 		status.KeepingUp = s.replica.KeepingUp()
@@ -256,12 +256,12 @@ type machine struct{ *Shard }
 func (m machine) Apply(_ uint64, data []byte) (extraBytes uint64) {
 	m.appliedEntries++
 	m.catalog.SetApplied(m.replica.AppliedIndex() - 1)
-	adoptions := m.catalog.Adoptions()
+	adoptions := m.catalog.Reader().Adoptions()
 	if !m.applyOrLose(func() { m.change(data) }) {
 		return 0
 	}
 	m.catalog.SetApplied(m.replica.AppliedIndex())
-	m.outbox.Applied(m.now, m.replica.AppliedIndex(), data, m.catalog, m.leader != nil)
+	m.outbox.Applied(m.now, m.replica.AppliedIndex(), data, m.catalog.Reader(), m.leader != nil)
 	extraBytes = m.extraBytes()
 	m.voteOnEntry()
 	m.followAdoption(adoptions)
@@ -284,7 +284,7 @@ func (m machine) change(data []byte) {
 }
 
 func (m machine) extraBytes() uint64 {
-	if work := m.catalog.HiddenWork(); work >= heavyWork {
+	if work := m.catalog.Reader().HiddenWork(); work >= heavyWork {
 		return uint64(work) * logBytesPerWork
 	}
 	return 0
@@ -303,7 +303,7 @@ func (m machine) Restore(decoded any) {
 		decoded = NewState(m.cfg.Genesis, m.cfg.Shard, m.env.Segments(), m.cfg.OldLevels)
 	}
 	m.State = decoded.(*State)
-	m.outbox.Reset(m.catalog)
+	m.outbox.Reset(m.catalog.Reader())
 	m.outbox.Resume(m.now, m.unshipped)
 	m.unshipped, m.named, m.lostTo = nil, nil, nil
 	m.agreement = agreement{appliedAt: m.now}

@@ -50,7 +50,7 @@ const ShortOfDisk = "is short of disk"
 func (l *leader) throttleJobs() string {
 	if short := l.shortage(0); strings.HasSuffix(short, ShortOfDisk) {
 		var chain tampv1.ChainStatus
-		if l.outbox.Describe(l.now, l.catalog.Settings().GetShipEveryMs(), &chain); chain.GetLate() {
+		if l.outbox.Describe(l.now, l.catalog.Reader().Settings().GetShipEveryMs(), &chain); chain.GetLate() {
 			return short + ", and keeps the changes that have not reached the store"
 		}
 	}
@@ -62,11 +62,11 @@ func (l *leader) admit(cmd *wire.Command) *wire.Outcome {
 	if cut := cmd.GetChain().GetCut(); cut != nil && cut.GetTerm() != l.term {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the shard has another leader than the one that cut the link")
 	}
-	if refusal := l.catalog.RefuseInPhase(cmd); refusal != nil {
+	if refusal := l.catalog.Reader().RefuseInPhase(cmd); refusal != nil {
 		return refusal
 	}
 	if cmd.GetConfigure() != nil {
-		if refusal := l.catalog.RefuseSettings(); refusal != nil {
+		if refusal := l.catalog.Reader().RefuseSettings(); refusal != nil {
 			return refusal
 		}
 	}
@@ -88,7 +88,7 @@ func (l *leader) refuseGrowth(table string) *wire.Outcome {
 		return wire.Throttle(congestionRetryMs, "%s is behind in writing the catalog to its disk", l.cfg.Placement.Name(l.cfg.Replica.ID))
 	}
 	var files uint64
-	if t := l.catalog.Table(table); t != nil {
+	if t := l.catalog.Reader().Table(table); t != nil {
 		files = t.Files()
 	}
 	reason := l.shortage(files)

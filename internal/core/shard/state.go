@@ -44,9 +44,9 @@ func NewState(genesis *tampv1.Genesis, shard uint32, store segment.Store, opener
 		s.old = opener.New(genesis, shard)
 		return s
 	}
-	s.catalog.UseDisk(segment.NewWriter(store))
+	s.catalog.Storage().UseDisk(segment.NewWriter(store))
 	if genesis.GetRestoredFrom() != "" || genesis.GetClonedFrom() != nil {
-		s.catalog.AwaitRestore()
+		s.catalog.Offline().AwaitRestore()
 	}
 	return s
 }
@@ -114,7 +114,7 @@ func (s *State) Current() *catalog.Catalog {
 	if !s.current {
 		c, err := s.old.Convert()
 		if err != nil {
-			panic(fmt.Sprintf("shard %d: the state of an earlier release does not convert: %v", s.catalog.Shard(), err))
+			panic(fmt.Sprintf("shard %d: the state of an earlier release does not convert: %v", s.catalog.Reader().Shard(), err))
 		}
 		s.catalog, s.dispatcher = c, dispatch.New(c)
 	}
@@ -126,7 +126,7 @@ func (s *State) Current() *catalog.Catalog {
 func (s *State) raiseLevel() (raised bool) {
 	s.Current()
 	if raised, s.old = s.old != nil, nil; raised {
-		s.catalog.UseDisk(segment.NewWriter(s.store))
+		s.catalog.Storage().UseDisk(segment.NewWriter(s.store))
 		s.risen = true
 	}
 	return raised
@@ -137,11 +137,11 @@ func (s *State) freeze() io.WriterTo {
 	if s.old != nil {
 		return s.old.Freeze()
 	}
-	if !s.catalog.PrepareRoot() {
+	if !s.catalog.Storage().PrepareRoot() {
 		return nil
 	}
 	s.risen = false
-	return s.catalog.Checkpoint()
+	return s.catalog.Storage().Checkpoint()
 }
 
 // Named returns the segments that a decoded snapshot needs for as long as it is kept. It is nil once a replica has the state.
@@ -152,12 +152,12 @@ func (s *State) Segments() *segment.Set {
 	if s.old != nil {
 		return nil
 	}
-	return s.catalog.Pager().Writer().Set()
+	return s.catalog.Reader().Pager().Writer().Set()
 }
 
 // SetDamaged says which of the store's segments cannot be read. The replica copies another's state if it needs any of them.
 func (s *Shard) SetDamaged(ids []segment.ID) {
-	needed := s.old == nil && slices.ContainsFunc(ids, s.catalog.Needs)
+	needed := s.old == nil && slices.ContainsFunc(ids, s.catalog.Reader().Needs)
 	if s.replica.SetDamaged(needed); len(ids) > 0 && !needed {
 		s.replica.SaveSnapshotSoon() // The last one may still need them.
 	}
@@ -168,5 +168,5 @@ func (s *State) Whole() io.WriterTo {
 	if s.old != nil {
 		return s.old.Freeze()
 	}
-	return s.catalog.Freeze()
+	return s.catalog.Storage().Freeze()
 }

@@ -28,7 +28,7 @@ func TestAShardServesAtLevel3WhateverItsGenesis(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			if before, after := s.Current().Level(), loaded.(*State).Current().Level(); before != want || after != want {
+			if before, after := s.Current().Reader().Level(), loaded.(*State).Current().Reader().Level(); before != want || after != want {
 				t.Errorf("a genesis of level %d and %d entries gives level %d, and %d after a snapshot", named, entries, before, after)
 			}
 		}
@@ -38,7 +38,7 @@ func TestAShardServesAtLevel3WhateverItsGenesis(t *testing.T) {
 // A takeover's segments have no live item until its last entry, which cannot be applied without them.
 func TestDamageToAPinnedSegmentCounts(t *testing.T) {
 	_, _, follower := ledTrio()
-	follower.catalog.Pager().Pin(segment.Info{ID: 7, Bytes: 1}, []byte{0})
+	follower.catalog.Reader().Pager().Pin(segment.Info{ID: 7, Bytes: 1}, []byte{0})
 	if follower.SetDamaged([]segment.ID{7}); !follower.Status().Damaged {
 		t.Error("the replica will not mend itself")
 	}

@@ -14,13 +14,13 @@ const storeLeasePatience = time.Second
 
 // LacksStoreLease reports whether this replica must serve no table just now. It reads the clocks.
 func (s *Shard) LacksStoreLease() bool {
-	length, chain := s.catalog.StoreLeaseLength(), s.catalog.Chain()
-	return length != 0 && (chain.AwaitsPredecessor() || chain.SuspectsStore() || s.outbox.Lease.Left(s.catalog, length) == 0)
+	length, chain := s.catalog.Reader().StoreLeaseLength(), s.catalog.Reader().Chain()
+	return length != 0 && (chain.AwaitsPredecessor() || chain.SuspectsStore() || s.outbox.Lease.Left(s.catalog.Reader(), length) == 0)
 }
 
 // whyNoStoreLease is for a replica that lacks it. It tells clients and operators why they wait.
 func (s *Shard) whyNoStoreLease() string {
-	switch chain := s.catalog.Chain(); {
+	switch chain := s.catalog.Reader().Chain(); {
 	case chain.SuspectsStore():
 		return "the store lease has ended, because the store lacks the cluster's latest history, so it is empty, rolled back or another store. " +
 			"No table is served until every shard has found its files there"
@@ -46,7 +46,7 @@ func needsStoreLease(r *request) bool {
 func (l *leader) awaitsStoreLease(r *request) bool { return l.unleased && needsStoreLease(r) }
 
 func (s *Shard) describeStoreLease(status *tampv1.ChainStatus) {
-	length, chain := s.catalog.StoreLeaseLength(), s.catalog.Chain()
+	length, chain := s.catalog.Reader().StoreLeaseLength(), s.catalog.Reader().Chain()
 	if s.LacksStoreLease() {
 		status.AwaitsLook = s.leader != nil
 		// Just after a start or a pause, no look has failed yet, and there is nothing to warn of.
@@ -54,6 +54,6 @@ func (s *Shard) describeStoreLease(status *tampv1.ChainStatus) {
 			status.NoStoreLease, status.AwaitsPredecessor = s.whyNoStoreLease(), chain.AwaitsPredecessor() && !chain.SuspectsStore()
 		}
 	} else if length != 0 {
-		status.StoreLeaseLeftMs = uint64(s.outbox.Lease.Left(s.catalog, length).Milliseconds())
+		status.StoreLeaseLeftMs = uint64(s.outbox.Lease.Left(s.catalog.Reader(), length).Milliseconds())
 	}
 }

@@ -13,7 +13,7 @@ import (
 
 // annex returns that of a snapshot of the present state, or nil.
 func (s *Shard) annex() *segment.Annex {
-	if annex := s.outbox.Annex(s.catalog); annex != nil {
+	if annex := s.outbox.Annex(s.catalog.Reader()); annex != nil {
 		return &segment.Annex{WriterTo: annex}
 	}
 	return s.Sequel(s.replica.Place())
@@ -21,7 +21,7 @@ func (s *Shard) annex() *segment.Annex {
 
 // Sequel returns the annex that leads from the replica's snapshot to a place. It is nil if its log does not, or there is no store.
 func (s *Shard) Sequel(place *wire.Snapshot) *segment.Annex {
-	if !s.catalog.HasStore() {
+	if !s.catalog.Reader().HasStore() {
 		return nil
 	}
 	file, entries := s.replica.SinceSnapshot(place)

@@ -43,14 +43,14 @@ func TestWhoeverWastesTokensIsTheOneRefused(t *testing.T) {
 		t.Errorf("with memory short, the waster's pin got %q, or another's was refused", got)
 	}
 
-	memory := int64(l.catalog.Settings().GetVerdictMemoryMs())
-	if !l.catalog.HasDeadline() {
+	memory := int64(l.catalog.Reader().Settings().GetVerdictMemoryMs())
+	if !l.catalog.Reader().HasDeadline() {
 		t.Error("the shard's time stands still, so it never forgets the verdicts")
 	}
 	for range 2 {
-		l.catalog.Apply(&wire.Entry{TimeMs: l.catalog.TimeMs() + memory + 1})
+		l.catalog.Apply(&wire.Entry{TimeMs: l.catalog.Reader().TimeMs() + memory + 1})
 	}
-	if refusal := l.leader.admit(largestBlock(waster)); refusal != nil || l.catalog.HasDeadline() {
+	if refusal := l.leader.admit(largestBlock(waster)); refusal != nil || l.catalog.Reader().HasDeadline() {
 		t.Errorf("once they are forgotten, it gets %v, or the shard does not rest", refusal)
 	}
 }
@@ -120,9 +120,9 @@ func TestALeakUnderEverNewNamesLeavesRoomForOtherTables(t *testing.T) {
 	if reason := l.leader.admit(pinOf("t", wire.AnonymousOwner(2))).GetRefusal().GetReason(); !strings.Contains(reason, `table "t"`) {
 		t.Errorf("a new name got %q", reason)
 	}
-	before := l.catalog.OpenLeases()
-	if l.leak("other", wire.AnonymousOwner(2)); l.catalog.OpenLeases()-before < 20_000 {
-		t.Errorf("another table got only %d leases", l.catalog.OpenLeases()-before)
+	before := l.catalog.Reader().OpenLeases()
+	if l.leak("other", wire.AnonymousOwner(2)); l.catalog.Reader().OpenLeases()-before < 20_000 {
+		t.Errorf("another table got only %d leases", l.catalog.Reader().OpenLeases()-before)
 	}
 }
 
@@ -144,11 +144,11 @@ func TestJobsStartHoweverManyLeasesClientsHold(t *testing.T) {
 	for _, block := range blocks {
 		for i := range uint64(rules.MaxBlockTokens) {
 			token := proto.CloneOf(block)
-			token.Counter, token.TableId = block.GetCounter()+1+i, uint64(l.catalog.Table("t").ID())
+			token.Counter, token.TableId = block.GetCounter()+1+i, uint64(l.catalog.Reader().Table("t").ID())
 			apply(&wire.Command{Op: &wire.Command_Renew{Renew: &tampv1.RenewRequest{Token: token}}})
 		}
 	}
-	if open := l.catalog.OpenLeases(); open < 500_000 {
+	if open := l.catalog.Reader().OpenLeases(); open < 500_000 {
 		t.Fatalf("only %d leases are open", open)
 	}
 	if reason := l.dispatcher.Throttle(0); reason != "" || l.leader.admit(beginIngest("t")) == nil {

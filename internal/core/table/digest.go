@@ -39,7 +39,8 @@ func (t *State) Digest() uint64 {
 		t.Kept.Files, uint64(len(t.RunList.Marks)), uint64(t.JobCount), uint64(t.Retention.GetCutoff()))
 }
 
-func (t *State) SealSum() uint64 {
+// Checksum covers the fields that decide how a listing is read. The catalog takes it after each entry that changes the table.
+func (t *State) Checksum() uint64 {
 	return Mix(uint64(t.TableID), uint64(t.Version), t.Revision, uint64(t.LastPosition), t.flags())
 }
 

@@ -56,11 +56,22 @@ func (m *PastMerge) Making() *tampv1.Making {
 		return nil
 	}
 	stored := runstore.ParseMaking(m.making)
-	making := &tampv1.Making{DroppedTombstones: stored.DroppedTombstones, DeletedRows: stored.DeletedRows, OutputRows: stored.OutputRows}
+	making := &tampv1.Making{DroppedTombstones: stored.DroppedTombstones, DeletedRows: stored.DeletedRows > 0, DeletedCount: stored.DeletedRows, OutputRows: stored.OutputRows}
 	if fold := new(tampv1.Downsampling); stored.Fold != "" && fold.UnmarshalVT([]byte(stored.Fold)) == nil {
 		making.Fold = fold
 	}
+	for _, d := range stored.Deletions {
+		making.Deletions = append(making.Deletions, &tampv1.PastDeletion{Number: d.Number, CoveredInputs: d.Covered, SparedInputs: d.Spared})
+	}
 	return making
+}
+
+// Offsets returns those of the inputs that ingests with offsets wrote, by their tokens' counters.
+func (m *PastMerge) Offsets() map[uint64]runstore.Offsets {
+	if m.making == "" {
+		return nil
+	}
+	return runstore.ParseOffsetsList(runstore.ParseMaking(m.making).Offsets)
 }
 
 // Removals has a cell's merges, by each token that wrote outputs.

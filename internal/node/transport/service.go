@@ -49,7 +49,7 @@ type inbound struct {
 }
 
 var errNoCluster = status.Error(codes.FailedPrecondition,
-	"that node belongs to no cluster; run `tamp init`, or if it lost its disk, restart it with --name and --join")
+	"that node belongs to no cluster. For a new cluster, run `tamp init`. If that node lost its disk, restart it with --name and --join. If every node did, run `tamp recover`")
 
 // NewService returns the service to register with wire.RegisterPeerServer.
 func NewService(r Receiver) *Service {

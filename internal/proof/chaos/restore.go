@@ -176,7 +176,7 @@ func (r *run) backedUpElsewhere(ctx context.Context) (map[string]bool, error) {
 			if err != nil {
 				return nil, err
 			}
-			for table := range saved.TablesAfter(0) {
+			for table := range saved.Reader().TablesAfter(0) {
 				for file := range listing.Files(table.Image()) {
 					named[file.GetPath()] = true
 				}

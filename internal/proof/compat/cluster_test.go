@@ -66,7 +66,7 @@ func servedBefore(t *testing.T) (listings []*tampv1.Listing) {
 func expectListing(t *testing.T, n *node.Node, want *tampv1.Listing) {
 	name := want.GetTable().GetSpec().GetName()
 	got := &tampv1.Listing{}
-	read(t, n, rules.ShardOf(name, n.Genesis().GetShards()), func(c *catalog.Catalog) {
+	read(t, n, rules.ShardOf(name, n.Genesis().GetShards()), func(c *catalog.Reader) {
 		got.Table = c.Table(name).Info()
 		listing.Runs(c.Table(name).Image(), &tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
 			got.Runs = append(got.Runs, run)
@@ -86,7 +86,7 @@ func expectEqualReplicas(t *testing.T, nodes []*node.Node, shard uint32) {
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
 		var states []string
 		for _, n := range nodes {
-			read(t, n, shard, func(c *catalog.Catalog) {
+			read(t, n, shard, func(c *catalog.Reader) {
 				var saved bytes.Buffer
 				_, err := c.Freeze().WriteTo(&saved)
 				if err := errors.Join(err, c.Check()); err != nil {

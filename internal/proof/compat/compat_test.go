@@ -71,7 +71,7 @@ func TestANodeServesAnOldDataFolder(t *testing.T) {
 		n := openNode(t, copyOfData(t, fixture))
 		for shard := range n.Genesis().Shards {
 			var got string
-			read(t, n, shard, func(c *catalog.Catalog) { got = describeTables(c) })
+			read(t, n, shard, func(c *catalog.Reader) { got = describeTables(c) })
 			want, err := os.ReadFile(filepath.Join(fixture, fmt.Sprint("shard-", shard, ".txt")))
 			must(t, err)
 			if !strings.HasPrefix(string(want), got+"settings ") {
@@ -115,7 +115,7 @@ func openNode(t *testing.T, dir string) *node.Node {
 	return n
 }
 
-func read(t *testing.T, n *node.Node, shard uint32, f func(*catalog.Catalog)) {
+func read(t *testing.T, n *node.Node, shard uint32, f func(*catalog.Reader)) {
 	for deadline := time.Now().Add(time.Minute); n.Read(t.Context(), shard, f) != nil; time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("shard %d serves no read: %v", shard, n.Status())
@@ -187,7 +187,7 @@ func line(what string, values ...any) string {
 	return what + "\n"
 }
 
-func describeRuns(c *catalog.Catalog) (out string) {
+func describeRuns(c *catalog.Reader) (out string) {
 	for table := range c.TablesAfter(0) {
 		listing.Runs(table.Image(), &tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
 			out += line("run", table.ID(), run)
@@ -198,7 +198,7 @@ func describeRuns(c *catalog.Catalog) (out string) {
 }
 
 // describeTables gives what the passing of time does not change.
-func describeTables(c *catalog.Catalog) (out string) {
+func describeTables(c *catalog.Reader) (out string) {
 	for table := range c.TablesAfter(0) {
 		out += line("table", table.ID(), table.Spec(), released(table.Retention()), slices.Collect(table.Image().Sequences))
 	}
@@ -207,34 +207,34 @@ func describeTables(c *catalog.Catalog) (out string) {
 
 // describe uses the catalog up: what no reader is shown, it finds out by applying commands.
 func describe(t *testing.T, c *catalog.Catalog) string {
-	must(t, c.Check())
+	must(t, c.Reader().Check())
 	status := &tampv1.ShardStatus{}
-	c.Describe(status)
-	out := describeTables(c) + line("settings", c.Settings()) + line("credentials", c.Credentials()) +
-		line("backups", c.Backups()) + line("status", released(status)) + line("time", c.TimeMs(), c.Incarnation())
-	for table := range c.TablesAfter(0) {
+	c.Reader().Describe(status)
+	out := describeTables(c.Reader()) + line("settings", c.Reader().Settings()) + line("credentials", c.Reader().Credentials()) +
+		line("backups", c.Reader().Backups()) + line("status", released(status)) + line("time", c.Reader().TimeMs(), c.Reader().Incarnation())
+	for table := range c.Reader().TablesAfter(0) {
 		var forced []uint64
 		for run := range table.Runs {
 			if table.Forced(run.Place) {
 				forced = append(forced, uint64(run.Position))
 			}
 		}
-		out += line("hashes", hashes(c, table)...) + line("info", released(table.Info())) + line("forced", forced) + line("known", slices.Sorted(table.Known))
+		out += line("hashes", hashes(c.Reader(), table)...) + line("info", released(table.Info())) + line("forced", forced) + line("known", slices.Sorted(table.Known))
 	}
-	for table := range c.WithUnneeded(0) {
+	for table := range c.Reader().WithUnneeded(0) {
 		out += line("unneeded", slices.Collect(table.Image().Unneeded(1<<20)))
 	}
-	jobs, _ := c.Jobs(nil, nil, 100)
+	jobs, _ := c.Reader().Jobs(nil, nil, 100)
 	for job := range jobs {
 		out += line("job", job)
 	}
-	for _, job := range c.WaitingJobs() {
+	for _, job := range c.Reader().WaitingJobs() {
 		out += line("trouble", job.ID, job.Trouble)
 	}
 	// Garbage shows only in a shard whose chain has begun.
-	migrated := &wire.MigrationStep{Tenure: c.Chain().GetTenure(), Last: true}
+	migrated := &wire.MigrationStep{Tenure: c.Reader().Chain().GetTenure(), Last: true}
 	c.Apply(&wire.Entry{Commands: []*wire.Command{{Op: &wire.Command_Migration{Migration: migrated}}}})
-	for _, garbage := range collect.OpenGarbage(c.HeldGarbage()) {
+	for _, garbage := range collect.OpenGarbage(c.Reader().HeldGarbage()) {
 		out += line("held", garbage.Table(), removals(garbage.Held))
 	}
 	return out + probe(t, c)
@@ -242,7 +242,7 @@ func describe(t *testing.T, c *catalog.Catalog) string {
 
 // hashes gives what must be worked out as it was when the table was stored: its shard, and how a repeated
 // commit or import of each run is recognised.
-func hashes(c *catalog.Catalog, table *catalog.Table) []any {
+func hashes(c *catalog.Reader, table *catalog.Table) []any {
 	name := table.Spec().GetName()
 	out := []any{rules.ShardOf(name, shards)}
 	listing.Runs(table.Image(), &tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
@@ -265,18 +265,18 @@ func probe(t *testing.T, c *catalog.Catalog) (out string) {
 	const mostProbed = 100
 	apply := func(timeMs int64, cmd *wire.Command) *wire.Outcome {
 		entry := &wire.Entry{TimeMs: timeMs, Commands: []*wire.Command{cmd}}
-		if tidy := c.NextTidy(); tidy != nil { // Earlier releases took this step after every entry.
+		if tidy := c.Reader().NextTidy(); tidy != nil { // Earlier releases took this step after every entry.
 			entry.Commands = append(entry.Commands, tidy)
 		}
 		return c.Apply(entry)[0]
 	}
-	later := c.TimeMs() + 2*leaseMs
-	out += line("open leases", c.Overdue(later))
+	later := c.Reader().TimeMs() + 2*leaseMs
+	out += line("open leases", c.Reader().Overdue(later))
 	next := apply(0, &wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: "probe", Format: "f"}}}})
 	pin := apply(0, &wire.Command{Op: &wire.Command_Pin{Pin: &tampv1.PinRequest{Table: "probe"}}}).GetLease().GetToken()
 	out += line("next", next.GetTable().GetId(), pin)
 	for counter := uint64(1); counter < pin.GetCounter(); counter++ {
-		token := &tampv1.Token{Incarnation: c.Incarnation(), Shard: c.Shard(), Counter: counter}
+		token := &tampv1.Token{Incarnation: c.Reader().Incarnation(), Shard: c.Reader().Shard(), Counter: counter}
 		renewed := apply(0, &wire.Command{Owner: owner, Op: &wire.Command_Renew{Renew: &tampv1.RenewRequest{Token: token}}})
 		out += line("token", counter, renewed.GetVerdict().GetKind().String(), renewed.GetVerdict().GetVersion())
 		// A cold start skips more tokens than could be tried.
@@ -285,7 +285,7 @@ func probe(t *testing.T, c *catalog.Catalog) (out string) {
 		}
 	}
 	// The refusal of a false replay says what the producer's summary of that commit holds.
-	for table := range c.TablesAfter(0) {
+	for table := range c.Reader().TablesAfter(0) {
 		if name := table.Spec().GetName(); strings.HasPrefix(name, "blocks-") {
 			token := apply(0, &wire.Command{Op: &wire.Command_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: name}}}).GetLease().GetToken()
 			for sequence := range uint64(2) {
@@ -296,17 +296,17 @@ func probe(t *testing.T, c *catalog.Catalog) (out string) {
 	for _, round := range []string{"a", "b"} {
 		for shard := range shards {
 			reserve := &wire.ReservePaths{Table: next.GetTable().GetId(), Paths: []string{oldPath(round, shard, 0)}}
-			out += line("imported", reserve.Paths, c.JudgeReservation(reserve).GetRefusal() != nil)
+			out += line("imported", reserve.Paths, c.Reader().JudgeReservation(reserve).GetRefusal() != nil)
 		}
 	}
-	for _, counter := range c.Overdue(later) {
+	for _, counter := range c.Reader().Overdue(later) {
 		apply(later, &wire.Command{Op: &wire.Command_Expire{Expire: &wire.Expire{Counter: counter}}})
 	}
-	for _, cmd := range c.Condemnations(100)() {
+	for _, cmd := range c.Reader().Condemnations(100)() {
 		apply(later, cmd)
 	}
 	(&script{Catalog: c, t: t}).settle()
-	for _, garbage := range collect.OpenGarbage(c.DueGarbage(100)) {
+	for _, garbage := range collect.OpenGarbage(c.Reader().DueGarbage(100)) {
 		out += line("garbage", garbage.Table(), removals(garbage.Due))
 	}
 	return out

@@ -42,7 +42,7 @@ var leftOut = []protoreflect.FullName{
 	"tamp.wire.DiskState.never_ran", "tamp.wire.DiskState.unclaimed",
 	"runstore.Facts.Stacked", "runstore.Facts.Probed", "runstore.Optional.Bounds", "runstore.Optional.Cleared", "runstore.Optional.Folded",
 	// Level 5 added these.
-	"runstore.Successor.Also", "runstore.Successor.Rank", "runstore.Successor.Making", "runstore.Successor.Marks",
+	"runstore.Successor.Also", "runstore.Successor.Rank", "runstore.Successor.Making", "runstore.Successor.Marks", "runstore.Optional.Offsets",
 	// Only a member that is recovering has this, and the fifth release does not write it.
 	"tamp.wire.DiskState.trusted",
 	// It is 0 for the first 512 tokens.

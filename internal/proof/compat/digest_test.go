@@ -11,7 +11,7 @@ import (
 
 // The script leaves every kind of record, so a stored field that the digest leaves out fails here.
 func TestTheDigestCoversEveryByteOfASnapshot(t *testing.T) {
-	bytesOf := func(c *catalog.Catalog) []byte {
+	bytesOf := func(c *catalog.Reader) []byte {
 		var b bytes.Buffer
 		_, err := c.Freeze().WriteTo(&b)
 		must(t, err)
@@ -21,7 +21,7 @@ func TestTheDigestCoversEveryByteOfASnapshot(t *testing.T) {
 	for shard := range shards {
 		s := &script{t: t, Catalog: catalog.New(shard, 0xa1, &tampv1.Settings{LeaseMs: leaseMs, MaxPinMs: leaseMs, NoProgressMs: leaseMs, DeleteDelayMs: 1000, Store: store})}
 		s.run("a", 0xa2, wallMs)
-		sound, digest, compared := bytesOf(s.Catalog), s.Digest(), 0
+		sound, digest, compared := bytesOf(s.Reader()), s.Storage().Digest(), 0
 		// The shards differ in few records, so each takes every other byte.
 		for i := int(shard); i < len(sound); i += int(shards) {
 			if bytes.HasPrefix(sound[i:], make([]byte, 32)) {
@@ -33,7 +33,7 @@ func TestTheDigestCoversEveryByteOfASnapshot(t *testing.T) {
 			if err != nil {
 				continue
 			}
-			if compared++; c.Digest() == digest && !bytes.Equal(bytesOf(c), sound) {
+			if compared++; c.Storage().Digest() == digest && !bytes.Equal(bytesOf(c.Reader()), sound) {
 				t.Errorf("shard %d: byte %d, after %q, is not covered", shard, i, sound[max(0, i-30):i])
 			}
 		}

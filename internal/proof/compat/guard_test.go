@@ -20,7 +20,7 @@ func TestAListingOfAFirstReleaseBackupGuardsNoReplacement(t *testing.T) {
 	for shard := range list[0].Shards {
 		upgraded, err := vault.Load(t.Context(), list[0], shard)
 		must(t, err)
-		for table := range upgraded.TablesAfter(0) {
+		for table := range upgraded.Reader().TablesAfter(0) {
 			if table.Dropped() {
 				continue
 			}

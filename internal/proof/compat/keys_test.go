@@ -47,7 +47,7 @@ func TestOldKeysAndCredentialsStillWork(t *testing.T) {
 		folder, err := logstore.Open(vfs.Default, copyOfData(t, fixture))
 		must(t, err)
 		defer folder.Close()
-		known := replay(t, folder, 0, bootOf(t, folder, 0)).Credentials().GetCredentials()
+		known := replay(t, folder, 0, bootOf(t, folder, 0)).Reader().Credentials().GetCredentials()
 		if !slices.ContainsFunc(known, func(c *tampv1.Credential) bool { return bytes.Equal(c.Digest, secret.Digest(writer)) }) {
 			t.Error("the catalog does not know the writer's credential")
 		}

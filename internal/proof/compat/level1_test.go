@@ -15,7 +15,7 @@ import (
 func (s *script) blocks(round string) {
 	name, id := s.create("blocks-"+round, `policy {weight: 2 purge_ms: 86400000}`)
 	s.alter(name, `format_options: "changed"`)
-	block := s.do(`take_block {shard: %d count: 5}`, s.Shard()).GetLease().GetToken()
+	block := s.do(`take_block {shard: %d count: 5}`, s.Reader().Shard()).GetLease().GetToken()
 	token := func(n uint64) *tampv1.Token {
 		return &tampv1.Token{Incarnation: block.Incarnation, Shard: block.Shard, Counter: block.Counter + n, TableId: id, Revision: 1}
 	}
@@ -71,7 +71,7 @@ func (s *script) parts(round string) {
 
 // cluster leaves what a shard knows of the cluster and its own replicas, and a table that is forgotten.
 func (s *script) cluster(round string) {
-	s.do(`copy_cluster {version: %d level: 1 settings {%v}}`, s.Cluster().Version+1, s.Settings())
+	s.do(`copy_cluster {version: %d level: 1 settings {%v}}`, s.Reader().Cluster().Version+1, s.Reader().Settings())
 	s.do(`configure {settings {verdict_memory_ms: 1000}}`)
 	name, id := s.create("forgotten-"+round, "")
 	s.do(`drop_table {table: %q id: %d}`, name, id)
@@ -81,10 +81,10 @@ func (s *script) cluster(round string) {
 	s.do(`configure {settings {verdict_memory_ms: 600000000}}`)
 	name, id = s.create("spent-"+round, "")
 	s.do(`drop_table {table: %q id: %d}`, name, id)
-	if s.Shard() == 0 {
+	if s.Reader().Shard() == 0 {
 		s.do(`place {%v}`, movedAndBack())
 	}
-	if s.Shard() == 1 {
+	if s.Reader().Shard() == 1 {
 		s.do(`divergence {members: 3}`)
 		s.do(`record_lives {lives: 1}`)
 		s.do(`record_lives {lives: 2}`)

@@ -19,7 +19,7 @@ func (s *script) emptied(round string) {
 	}
 	ingest(1, 1)
 	const dayMs = 24 * 3_600_000
-	s.entries = append(s.entries, &wire.Entry{TimeMs: s.TimeMs(), AgeMs: s.AgeMs() + 2*dayMs, Commands: []*wire.Command{{Op: &wire.Command_Expire{Expire: &wire.Expire{}}}}})
+	s.entries = append(s.entries, &wire.Entry{TimeMs: s.Reader().TimeMs(), AgeMs: s.Reader().AgeMs() + 2*dayMs, Commands: []*wire.Command{{Op: &wire.Command_Expire{Expire: &wire.Expire{}}}}})
 	s.Apply(s.entries[len(s.entries)-1])
 	ingest(2, 1)
 	ingest(3, 1)
@@ -31,15 +31,15 @@ func (s *script) emptied(round string) {
 		Path:  rules.Prefix("tamp", catalog.TableID(id), job.Token) + "hiding.f",
 		Bytes: 100, Rows: 1, MinKey: []byte("a"), MaxKey: []byte("a"), Digest: new(uint64(1)), Tombstones: new(uint64),
 	}}}}}))
-	s.do(`level: 2 extends {table: %d revision: %d} alter_table {table: %q format_options: "wider"}`, id, s.Table(name).Revision(), name)
+	s.do(`level: 2 extends {table: %d revision: %d} alter_table {table: %q format_options: "wider"}`, id, s.Reader().Table(name).Revision(), name)
 }
 
 // promises leaves a delete delay that followers and a lost pin were told, and an earlier one that they may still rely on.
 func (s *script) promises() {
 	s.do(`promise_delay: true`)
-	s.do(`configure {settings {delete_delay_ms: %d}}`, s.Settings().GetDeleteDelayMs()-100)
+	s.do(`configure {settings {delete_delay_ms: %d}}`, s.Reader().Settings().GetDeleteDelayMs()-100)
 	s.do(`promise_delay: true`)
-	name, _ := s.create(fmt.Sprint("pinned-", s.Settings().GetRevision()), "")
+	name, _ := s.create(fmt.Sprint("pinned-", s.Reader().Settings().GetRevision()), "")
 	pin := s.do(`pin {table: %q}`, name).GetLease()
 	expire := &wire.Command{Op: &wire.Command_Expire{Expire: &wire.Expire{Counter: pin.GetToken().GetCounter()}}}
 	s.applyAfter(leaseMs, expire)

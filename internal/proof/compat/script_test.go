@@ -27,7 +27,7 @@ type script struct {
 
 func (s *script) applyAfter(ms int64, cmd *wire.Command) *wire.Outcome {
 	cmd.Owner = owner
-	entry := &wire.Entry{TimeMs: s.TimeMs() + ms, AgeMs: s.AgeMs() + 2*ms, Commands: append(s.pending, cmd)}
+	entry := &wire.Entry{TimeMs: s.Reader().TimeMs() + ms, AgeMs: s.Reader().AgeMs() + 2*ms, Commands: append(s.pending, cmd)}
 	s.entries, s.pending = append(s.entries, entry), nil
 	return s.Apply(entry)[len(entry.Commands)-1]
 }
@@ -50,20 +50,20 @@ func (s *script) do(format string, args ...any) *wire.Outcome {
 }
 
 func (s *script) create(name, spec string) (string, uint64) {
-	for rules.ShardOf(name, shards) != s.Shard() {
+	for rules.ShardOf(name, shards) != s.Reader().Shard() {
 		name += "'"
 	}
 	return name, s.do(`create_table {spec {name: %q format: "f" %s}}`, name, spec).GetTable().GetId()
 }
 
 func (s *script) alter(name, change string, args ...any) {
-	table := s.Table(name).Info()
+	table := s.Reader().Table(name).Info()
 	s.do(`alter_table {table: %q id: %d revision: %d %s}`, name, table.Id, table.Revision, fmt.Sprintf(change, args...))
 }
 
 func (s *script) commit(lease *tampv1.Lease, req *tampv1.CommitRequest, window int64, rows ...uint64) {
 	req.Token = lease.Token
-	table, _ := s.TableOfToken(wire.TokenOf(lease.Token))
+	table, _ := s.Reader().TableOfToken(wire.TokenOf(lease.Token))
 	prefix := rules.Prefix("tamp", table, lease.Token)
 	for i, n := range rows {
 		req.Runs = append(req.Runs, &tampv1.Run{Partition: "eu", Window: window, Files: []*tampv1.File{{
@@ -78,7 +78,7 @@ func result(req *tampv1.CommitRequest) *wire.Command {
 }
 
 func (s *script) grant(table uint64, what string) *tampv1.Lease {
-	return s.do(`grant {table: %d partition: "eu" %s session: 9 call: %d worker: "w" build: "v1"}`, table, what, s.TimeMs()).GetLease()
+	return s.do(`grant {table: %d partition: "eu" %s session: 9 call: %d worker: "w" build: "v1"}`, table, what, s.Reader().TimeMs()).GetLease()
 }
 
 func oldPath(round string, shard uint32, n int) string {
@@ -96,7 +96,7 @@ func (s *script) run(round string, incarnation uint32, backupNumber uint64) {
 	s.emptied(round)
 	s.promises()
 	s.cluster(round)
-	if s.Shard() != 0 {
+	if s.Reader().Shard() != 0 {
 		s.do(`copy_credential {name: "admin-%s" role: ROLE_ADMIN digest: "%032s" revoked: true}`, round, "a"+round)
 		s.do(`backup {kind: KIND_FOLLOW id: %d holds {cluster: %d id: %[1]d request: 1}}`, backupNumber, cluster)
 		return
@@ -120,17 +120,17 @@ func (s *script) backup(number uint64, steps ...string) {
 	s.do(`backup {kind: KIND_BEGIN wall_ms: %d cluster: %d request: %[1]d}`, number, cluster)
 	s.settle()
 	for _, step := range steps {
-		s.do(`backup {kind: KIND_%s cluster: %d id: %d reason: "the store was down" parts {link: %q} uses {exported: true}}`, step, cluster, number, s.Chain().LastNamed())
+		s.do(`backup {kind: KIND_%s cluster: %d id: %d reason: "the store was down" parts {link: %q} uses {exported: true}}`, step, cluster, number, s.Reader().Chain().LastNamed())
 	}
 }
 
 func (s *script) chain(step string, args ...any) {
-	s.do(`chain {tenure: %d %s}`, s.Chain().GetTenure(), fmt.Sprintf(step, args...))
+	s.do(`chain {tenure: %d %s}`, s.Reader().Chain().GetTenure(), fmt.Sprintf(step, args...))
 }
 
 // settle names a link, and has it settled and agreed.
 func (s *script) settle() {
-	before, count := s.Chain().LastNamed(), s.Chain().Next()
+	before, count := s.Reader().Chain().LastNamed(), s.Reader().Chain().Next()
 	name := fmt.Sprintf("%016x-%016x-%016x", 1, 1, count)
 	s.chain(`cut {name: %q parent: %q head: %[2]q}`, name, before)
 	s.chain(`settled {name: %q count: %d}`, name, count)
@@ -140,7 +140,7 @@ func (s *script) settle() {
 // condemn waits out the delete delay, and makes a table's first removals ready for the collector.
 func (s *script) condemn(table, through uint64) {
 	s.applyAfter(2*leaseMs/1000, &wire.Command{Op: &wire.Command_Expire{Expire: &wire.Expire{}}})
-	s.do(`condemn {incarnation: %d table: %d through: %d}`, s.Incarnation(), table, through)
+	s.do(`condemn {incarnation: %d table: %d through: %d}`, s.Reader().Incarnation(), table, through)
 	s.settle()
 }
 
@@ -150,7 +150,7 @@ func (s *script) override(round string, incarnation uint32) {
 	expire := &wire.Expire{Counter: s.do(`begin_ingest {table: %q}`, name).GetLease().GetToken().GetCounter()}
 	s.applyAfter(2*leaseMs, &wire.Command{Op: &wire.Command_Expire{Expire: expire}})
 	command := "copy_credential"
-	if s.Shard() == 0 {
+	if s.Reader().Shard() == 0 {
 		command = "create_credential"
 	}
 	s.do(`%s {name: "reader-%s" role: ROLE_READER digest: "%032s"}`, command, round, "r"+round)
@@ -162,7 +162,7 @@ func (s *script) override(round string, incarnation uint32) {
 
 	name, id := s.create("importing-"+round, "")
 	s.do(`import {table: %q id: %d name: "n" more: true runs {partition: "eu" build: "ignored" files {path: %q bytes: 10 rows: 1 min_key: "a" max_key: "z" digest: 5 blob: "blob"}}}`,
-		name, id, oldPath(round, s.Shard(), 9))
+		name, id, oldPath(round, s.Reader().Shard(), 9))
 }
 
 // mending leaves runs of several files and of none with a digest, a replaced run, and results that were invalid.
@@ -179,8 +179,8 @@ func (s *script) mending(round string) {
 	s.commit(ingest(), &tampv1.CommitRequest{}, 7, 1, 2, 3, 4, 5, 6)
 	s.commit(s.grant(id, `window: 7 positions: [2, 3]`), &tampv1.CommitRequest{Drops: &tampv1.Drops{Tombstones: 1, Digest: 1}}, 7, 2)
 	s.condemn(id, 1)
-	s.do(`collected {incarnation: %d table: %d through: 1 hold: 1}`, s.Incarnation(), id)
-	s.do(`collected {incarnation: %d table: %d through: 1 freed: 1}`, s.Incarnation(), id)
+	s.do(`collected {incarnation: %d table: %d through: 1 hold: 1}`, s.Reader().Incarnation(), id)
+	s.do(`collected {incarnation: %d table: %d through: 1 freed: 1}`, s.Reader().Incarnation(), id)
 
 	bad, path := s.grant(id, `window: 7 positions: [4, 5]`), s.pathAt(name, 4)
 	s.do(`release {token {%v} cause: RELEASE_CAUSE_BAD_INPUT bad_path: %q}`, bad.Token, path)
@@ -199,7 +199,7 @@ func (s *script) imports(round string) {
 	name, id := s.create("imported-"+round, `merge_rule: MERGE_RULE_APPEND_ONLY format_options: "{}" policy {own_planner: true}`)
 	runs := ""
 	for n := range 3 {
-		runs += fmt.Sprintf(`runs {window: %d files {path: %q bytes: 10 rows: 1 min_key: "a" max_key: "z"}}`, n, oldPath(round, s.Shard(), n))
+		runs += fmt.Sprintf(`runs {window: %d files {path: %q bytes: 10 rows: 1 min_key: "a" max_key: "z"}}`, n, oldPath(round, s.Reader().Shard(), n))
 	}
 	s.do(`import {table: %q id: %d %s sequences {producer: "old" last: 41}}`, name, id, runs)
 	s.alter(name, `drop {max_window: 0}`)
@@ -207,18 +207,18 @@ func (s *script) imports(round string) {
 	s.alter(name, `merging_paused: false`)
 	s.do(`submit_job {table: %q inputs {%v}}`, name, prototext.Format(s.firstRun(name)))
 	s.do(`pin {table: %q}`, name)
-	if len(s.Backups().Holds) == 0 {
+	if len(s.Reader().Backups().Holds) == 0 {
 		s.condemn(id, 2)
-		s.do(`collected {incarnation: %d table: %d through: 2}`, s.Incarnation(), id)
+		s.do(`collected {incarnation: %d table: %d through: 2}`, s.Reader().Incarnation(), id)
 		s.do(`release_unneeded {id: %d through: 1}`, id)
 	} else {
 		// An earlier backup keeps these, so the release is of the first round's.
-		s.do(`release_unneeded {id: %d through: 1}`, slices.Collect(s.WithUnneeded(0))[0].ID())
+		s.do(`release_unneeded {id: %d through: 1}`, slices.Collect(s.Reader().WithUnneeded(0))[0].ID())
 	}
 }
 
 func (s *script) firstRun(table string) (first *tampv1.Run) {
-	listing.Runs(s.Table(table).Image(), &tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
+	listing.Runs(s.Reader().Table(table).Image(), &tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
 		first = run
 		return false
 	})
@@ -226,7 +226,7 @@ func (s *script) firstRun(table string) (first *tampv1.Run) {
 }
 
 func (s *script) jobs(round string, backupNumber uint64) {
-	for _, running := range catalog.BackupsIn(s.Backups(), wire.BackupState_BACKUP_STATE_RUNNING) {
+	for _, running := range catalog.BackupsIn(s.Reader().Backups(), wire.BackupState_BACKUP_STATE_RUNNING) {
 		s.do(`backup {kind: KIND_FAIL cluster: %d id: %d reason: "the store was down"}`, cluster, running.Id)
 	}
 	name, id := s.create("events-"+round, `policy {fan_in: 2}`)
@@ -238,7 +238,7 @@ func (s *script) jobs(round string, backupNumber uint64) {
 	s.commit(s.grant(id, `positions: [1, 2]`), &tampv1.CommitRequest{Drops: &tampv1.Drops{Overwritten: 1, Digest: 1, ColumnDigest: 1}}, 0, 2)
 	s.commit(s.grant(id, `positions: [3, 4]`), &tampv1.CommitRequest{}, 0, 7)
 	s.condemn(id, 1)
-	s.do(`collected {incarnation: %d table: %d through: 1 hold: 1}`, s.Incarnation(), id)
+	s.do(`collected {incarnation: %d table: %d through: 1 hold: 1}`, s.Reader().Incarnation(), id)
 	s.backup(backupNumber, "COMPLETE")
 	s.commit(s.grant(id, `positions: [5, 6]`), &tampv1.CommitRequest{}, 0, 11)
 
@@ -247,7 +247,7 @@ func (s *script) jobs(round string, backupNumber uint64) {
 	s.do(`release {token {%v} cause: RELEASE_CAUSE_BAD_INPUT reason: "cut short" bad_path: %q}`, bad.Token, s.pathAt(name, 7))
 	s.do(`narrow {job: %d quarantine: 7}`, bad.Job.Id)
 	declined := s.grant(id, `positions: [9, 10]`)
-	s.do(`decline {session: 9 polls: %d}`, s.TimeMs()-400)
+	s.do(`decline {session: 9 polls: %d}`, s.Reader().TimeMs()-400)
 	s.do(`release {token {%v} cause: RELEASE_CAUSE_FAILED reason: "no room"}`, s.grant(id, fmt.Sprint("job: ", declined.Job.Id)).Token)
 	s.do(`cancel_job {table: %q job: %d}`, name, s.grant(id, `positions: [11, 12]`).Job.Id)
 	running := s.grant(id, `positions: [11, 12]`)
@@ -264,7 +264,7 @@ func (s *script) jobs(round string, backupNumber uint64) {
 }
 
 func (s *script) pathAt(table string, position uint64) (path string) {
-	listing.Runs(s.Table(table).Image(), &tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
+	listing.Runs(s.Reader().Table(table).Image(), &tampv1.ListFilesRequest{}, func(run *tampv1.Run) bool {
 		if run.Position == position {
 			path = run.Files[0].Path
 		}

@@ -73,7 +73,7 @@ func writeSnapshots(t *testing.T, data string) *wire.Identity {
 		for shard := range shards {
 			s := &script{t: t, Catalog: catalog.New(shard, genesis.Incarnation, genesis.Settings)}
 			s.run("a", 0xa2, wallMs)
-			size, err := folder.Snapshots(shard).Save(1, s.Freeze())
+			size, err := folder.Snapshots(shard).Save(1, s.Storage().Freeze())
 			must(t, err)
 			must(t, log.Write(logstore.Write{Shard: shard, Write: replica.BirthFrom(1, size)}))
 		}
@@ -85,7 +85,7 @@ func writeSnapshots(t *testing.T, data string) *wire.Identity {
 	must(t, n.Close())
 	n = openNode(t, data) // The replicas store their seats' epochs as they boot.
 	for shard := range shards {
-		read(t, n, shard, func(*catalog.Catalog) {})
+		read(t, n, shard, func(*catalog.Reader) {})
 	}
 	must(t, n.Close())
 	return &wire.Identity{Genesis: genesis, Id: 1, Placement: movedAndBack()}

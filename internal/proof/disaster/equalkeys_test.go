@@ -92,7 +92,7 @@ func TestAKeyThatSpansFilesIsWholeInEveryCopyOfItsTable(t *testing.T) {
 	r.importer("next", r.handOver()).wantHotRows("t")
 }
 
-func TestALostFileThatSharesItsKeyIsRebuiltExactlyOrNotAtAll(t *testing.T) {
+func TestALostFileThatSharesItsKeyIsRebuiltWithNoRowRepeated(t *testing.T) {
 	r := start(t, oneNode)
 	must(t, r.AddWorkers(1))
 	for table, flags := range hotTables {
@@ -112,7 +112,10 @@ func TestALostFileThatSharesItsKeyIsRebuiltExactlyOrNotAtAll(t *testing.T) {
 	}
 	slices.SortFunc(inputs, func(a, b string) int { return strings.Compare(filepath.Base(a)[1:], filepath.Base(b)[1:]) })
 	r.store.remove(append(inputs[:hotBatches-1], files[0])...)
-	if out, err := r.run("", "table", "rebuild", "other", "--accept-data-loss"); err == nil || !strings.Contains(out, "shares a key") {
-		t.Errorf("the rebuild gave %v, and says: %s", err, out)
+	if r.wantFailure("still lacks", "table", "rebuild", "other"); !slices.Equal(r.liveFiles("other"), files) {
+		t.Errorf("without consent, the rebuild left the files %q", r.liveFiles("other"))
+	}
+	if out := r.tamp("table", "rebuild", "other", "--accept-data-loss"); !strings.Contains(out, "Removed") || !slices.Equal(r.liveFiles("other"), files[1:]) {
+		t.Errorf("the rebuild left the files %q, and says: %s", r.liveFiles("other"), out)
 	}
 }

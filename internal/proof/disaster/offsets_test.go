@@ -100,7 +100,7 @@ func TestARebuildNamesTheOffsetsThatLostAncestorsMayHaveHad(t *testing.T) {
 	ingests := r.liveFiles("t")[1:]
 	r.merge("t")
 	r.restoreLacking(append(r.liveFiles("t"), ingests...)...)
-	if report, err := r.run("", "table", "rebuild", "t"); err == nil || !strings.Contains(report, "0 to 13, 13 to 170, 170 to 300") {
+	if report, err := r.run("", "table", "rebuild", "t"); err == nil || !strings.Contains(report, "its own: 13 to 170, 170 to 300.") {
 		t.Fatalf("the rebuild gave %v, and says: %s", err, report)
 	}
 	replay()

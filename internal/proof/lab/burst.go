@@ -95,6 +95,8 @@ type burstRun struct {
 type upload struct {
 	table  *table
 	window int64
+	// written counts the cell's runs that have been committed.
+	written int
 	// prefix is that of one of its ingests.
 	prefix string
 	// With --upload-first, these are in the store and wait to be committed.
@@ -183,6 +185,9 @@ func runBurst(ctx context.Context, b *bench) error {
 		}
 		r.StoreExact = true
 	}
+	for i := range f.uploads {
+		f.uploads[i].written = b.fanIn
+	}
 	b.sayf("checking every row")
 	if r.RowsChecked, err = f.checkRows(ctx); err != nil || !b.restore {
 		return err
@@ -232,7 +237,7 @@ func (f *burstRun) writeRuns(ctx context.Context, ingest *client.Ingest, u *uplo
 	defer writer.Close()
 	runs := make([]*tampv1.Run, n)
 	for r := range runs {
-		files, err := writer.WriteRun(f.rowsOf(u.table, u.window, first+r))
+		files, err := writer.WriteRun(f.rowsOf(u.table, u.window, u.written+first+r))
 		if err != nil {
 			return nil, fmt.Errorf("upload to %s: %w", u.prefix, err)
 		}
@@ -279,7 +284,7 @@ func (f *burstRun) probeStore(ctx context.Context) (jobsPerS float64, written []
 	for _, run := range uploads[0].runs {
 		inputBytes += run.GetFiles()[0].GetBytes()
 	}
-	kept := len(f.survivors(uploads[0].table, uploads[0].window))
+	kept := len(f.survivors(uploads[0].table, uploads[0].window, f.fanIn))
 	output := make([]byte, int(inputBytes)*kept/(f.rows*f.fanIn)+1)
 	rand.Read(output)
 

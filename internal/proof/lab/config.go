@@ -45,6 +45,7 @@ type config struct {
 	tables        int
 	zipf          float64
 	fanIn         int
+	quietAfter    time.Duration
 	cells         int
 	runsPerIngest int
 	flush         int
@@ -76,6 +77,7 @@ type config struct {
 	metrics         metricsFlags
 	machine         machineFlags
 	day             dayFlags
+	steady          steadyFlags
 	peak            peakFlags
 	crowd           crowdFlags
 	followers       followerFlags
@@ -209,7 +211,7 @@ func (c *config) check() error {
 	case c.fanIn < 2:
 		return errors.New("--fan-in must be 2 or more")
 	case min(c.jobs, c.shards, c.replicas, c.clients, c.cells, c.runsPerIngest, c.listCells, c.workerProcesses, c.files, c.bigFiles, c.checkThrough) < 0,
-		min(c.syncDelay, c.deleteDelay, c.lease, c.jobDuration, c.gap, c.killLeaderAfter) < 0,
+		min(c.syncDelay, c.deleteDelay, c.lease, c.jobDuration, c.gap, c.killLeaderAfter, c.quietAfter) < 0,
 		!(min(c.rate, c.listings, c.zipf, c.longJobs, c.cold) >= 0):
 		return errors.New("no count, rate or time may be negative")
 	case c.workerProcesses > c.slots:

@@ -35,6 +35,7 @@ type fleet struct {
 // connectFleet returns once every worker is connected. A worker that fails later calls fail.
 func (b *bench) connectFleet(ctx context.Context, resultRate float64, fail func(error)) (*fleet, error) {
 	f := &fleet{started: make(chan struct{}), processes: make([]*exec.Cmd, b.workerProcesses)}
+	b.fleet = f
 	ctx, f.cancel = context.WithCancel(ctx)
 	spec := workerSpec{
 		Workers: b.workers(), Addresses: b.cluster.addresses, Login: b.cluster.workerLogin, Format: b.name, Seed: b.seed, Overwrite: b.overwrites(),

@@ -46,6 +46,10 @@ type bench struct {
 	tally *tally
 	// standIns is nil if the workers are real.
 	standIns *standIns
+	// fleet is that of the latest timed part.
+	fleet *fleet
+	// gauge is nil unless the scenario samples levels.
+	gauge *gauge
 	// report holds what has been measured so far.
 	report report
 

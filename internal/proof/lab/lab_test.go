@@ -83,6 +83,7 @@ func TestEveryScenarioRunsAndVerifies(t *testing.T) {
 		{"failover", "--fault cut" + fault, nil, "stall_ms"},
 		{"overload", "--files 800 --writers 12 --slow-sync 10ms --duration 2s --victim all", map[string]any{"redone_attempts": 0.0}, "slow_sync_ms"},
 		{"list", "--tables 1 --files 5000 --duration 500ms --rate 50 --listings 50", map[string]any{"whole_table_files": 5025.0}, "listings_per_s"},
+		{"scale", "--files 2000 --big-files 500 --rate 1000000 --listings 20 --duration 1s --quiet-after 1s --no-faults", map[string]any{"live_files": 2000.0}, ""},
 		{"scale", "--tables 800 --slots 1200 --files 200000 --big-files 50000 --scale 0.01 --cold 0.25 --duration 500ms",
 			map[string]any{"live_files": 2000.0, "jobs": 100.0}, "bytes_per_file worst_window_p99_ms catch_up_s cold_restart_s"},
 	} {
@@ -106,6 +107,39 @@ func TestEveryScenarioRunsAndVerifies(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestSteadyLoadSavesItsLevelsAsItGoes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts processes")
+	}
+	t.Parallel()
+	samples := filepath.Join(t.TempDir(), "samples")
+	fields, err := runBench(t, "steady", "--tables 2 --rate 40 --flush 4 --revisit 500ms --duration 3s --window 1s --census-every 500ms --worker-processes 2 --listings 20 --shards 1 --samples "+samples)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if rows, _ := fields["rows_checked"].(float64); rows == 0 || fields["verified"] != true {
+		t.Errorf("not verified: %v", fields)
+	}
+	saved, err := os.ReadFile(samples)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var packs uint64
+	var found census
+	for line := range bytes.Lines(saved) {
+		var l levels
+		if err := json.Unmarshal(line, &l); err != nil {
+			t.Fatal(err)
+		}
+		if packs = l.Packs; l.Census != nil {
+			found = *l.Census
+		}
+	}
+	if min(found.Files.Objects, found.Packs.Objects, found.Chain.Objects, int64(packs)) == 0 {
+		t.Errorf("the samples lack a kind of object:\n%s", saved)
 	}
 }
 
@@ -163,6 +197,8 @@ func TestBadFlagsAreRefusedWithTheirCause(t *testing.T) {
 		"metrics --kinds parquet/time":           "no kind of table",
 		"day --trouble rain":                     "give one of",
 		"day --trouble slow-downs --store local": "needs --store distant",
+		"steady --jobs 5":                        "rather than --jobs",
+		"scale --quiet-after 1m":                 "needs --no-faults",
 		"burst --slots 5":                        "raise --slots",
 		"hot-table --hot-results 3 --json ":      "--hot-results",
 	} {

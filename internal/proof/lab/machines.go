@@ -24,6 +24,7 @@ type machineFlags struct {
 	out, dealer  string
 	control      time.Duration
 	faults       bool
+	bigCell      bigCellFlags
 }
 
 var fleetScenario = scenario{
@@ -37,10 +38,12 @@ var fleetScenario = scenario{
 	},
 	flags: func(c *config, f *flag.FlagSet) {
 		c.metrics.bind(c, f)
+		c.machine.bigCell.bind(f)
 		f.IntVar(&c.machine.count, "machines", c.machine.count, "machines that take part, each with a lab of its own")
 		f.IntVar(&c.machine.index, "machine", 0, "this machine's number among them, from 0")
 		f.StringVar(&c.machine.dealer, "dealer", "127.0.0.1:0", "`host:port` of the first machine, whose lab listens there and deals out the cells to write")
 		f.DurationVar(&c.machine.control, "control", 0, "before the workers start, merge for this long with no coordinator, and then as long again with each output read back")
+		f.IntVar(&c.flush, "flush", c.flush, "files that a writer uploads and then commits in one call, each for another cell")
 		f.BoolVar(&c.machine.faults, "faults", false, "something else stops or cuts off machines during the merging: wait for them, and allow files to be held for a while")
 		f.StringVar(&c.machine.out, "out", "", "this machine's `folder`, which gets its record for tamp-lab timeline")
 	},
@@ -53,7 +56,7 @@ var fleetScenario = scenario{
 		case m.control < 0 || m.control > 0 && c.metrics.arrival != arriveAsBacklog:
 			return errors.New("--control needs a time above 0, and --arrival backlog")
 		}
-		return c.metrics.check()
+		return errors.Join(c.machine.bigCell.check(c), c.metrics.check())
 	},
 	run: runFleet,
 }
@@ -63,6 +66,8 @@ type fleetRun struct {
 	*metricsRun
 	record timeline.Record
 	worker *workerProgram
+	// big is nil without --big-cell-gb.
+	big *bigCell
 	// rested is set only on the first machine.
 	rested progress
 }
@@ -76,6 +81,11 @@ func runFleet(ctx context.Context, b *bench) error {
 	f := &fleetRun{metricsRun: &metricsRun{bench: b, store: store}}
 	if err := errors.Join(os.MkdirAll(b.machine.out, 0o755), f.plan(ctx)); err != nil {
 		return err
+	}
+	if b.machine.bigCell.gb > 0 {
+		if f.big, err = f.planBigCell(ctx); err != nil {
+			return err
+		}
 	}
 	if b.machine.index == 0 {
 		dealer, err := startDealer(b.machine.dealer)
@@ -95,6 +105,9 @@ func runFleet(ctx context.Context, b *bench) error {
 		}
 		write = func(context.Context) error { return nil }
 	}
+	if f.big != nil {
+		write = f.big.merge
+	}
 	if err := f.runControls(ctx); err != nil {
 		return err
 	}
@@ -111,16 +124,38 @@ func runFleet(ctx context.Context, b *bench) error {
 		return err
 	}
 	f.fillReport(timed{usage: used})
-	f.report.metricsReport = &metricsReport{Kinds: b.metrics.kindNames, Arrival: b.metrics.arrival, Late: b.metrics.late, IngestedFiles: b.tally.ingest.count()}
-	b.sayf("checking every row")
-	if err := f.checkCells(ctx, f.report.metricsReport); err != nil {
+	f.report.metricsReport = &metricsReport{Kinds: b.metrics.kindNames, Arrival: b.metrics.arrival, Late: b.metrics.late, IngestedFiles: f.filesWritten()}
+	if err := f.check(ctx); err != nil {
 		return err
 	}
-	f.record.PlannedCells, f.record.CheckedCells, f.record.CheckedRows = len(f.planned), len(f.sampled), f.report.RowsRead
 	if err := f.record.Save(b.machine.out); err != nil || b.machine.faults {
 		return err
 	}
 	return f.rested.heldError()
+}
+
+func (f *fleetRun) check(ctx context.Context) error {
+	f.sayf("checking every row")
+	if f.big != nil {
+		if err := f.big.check(ctx); err != nil {
+			return err
+		}
+	}
+	if err := f.checkCells(ctx, f.report.metricsReport); err != nil {
+		return err
+	}
+	f.record.PlannedCells, f.record.CheckedCells, f.record.CheckedRows = len(f.planned), len(f.sampled), f.report.RowsRead
+	return nil
+}
+
+func (f *fleetRun) filesWritten() (files uint64) {
+	if f.big != nil {
+		files = uint64(len(f.big.part.Written))
+	}
+	for _, cell := range f.sampled {
+		files += uint64(cell.files)
+	}
+	return files
 }
 
 // meet returns once every machine has reached the step. Each leaves an object in the store, outside the cluster's root.
@@ -142,13 +177,25 @@ func (f *fleetRun) meet(ctx context.Context, step string) error {
 
 func (f *fleetRun) write(ctx context.Context) error {
 	f.record.Writing.From = time.Now()
-	err := parallel(ctx, f.writers, f.writers, func(ctx context.Context, _ int) error {
-		for {
-			i, err := takeNumber(ctx, f.machine.dealer)
-			if err != nil || i >= len(f.planned) {
+	write, count := f.writeCell, (len(f.planned)+f.flush-1)/f.flush
+	if f.big != nil {
+		write, count = f.big.writeFile, f.machine.bigCell.files()
+	} else if f.flush > 1 {
+		write = f.flushCells
+	}
+	err := parallel(ctx, f.writers, f.writers, func(ctx context.Context, writer int) error {
+		// Each machine's own number is not dealt, so that even the last to start has something to write.
+		if writer == 0 && f.machine.index < count {
+			if err := write(ctx, f.machine.index); err != nil {
 				return err
 			}
-			if err := f.writeCell(ctx, i); err != nil {
+		}
+		for {
+			i, err := takeNumber(ctx, f.machine.dealer)
+			if i += f.machine.count; err != nil || i >= count {
+				return err
+			}
+			if err := write(ctx, i); err != nil {
 				return err
 			}
 		}

@@ -3,7 +3,10 @@ package lab
 import (
 	"bytes"
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"runtime"
 	"strings"
@@ -18,6 +21,17 @@ import (
 )
 
 func TestTwoMachinesShareABackfillAndGiveOneTimeline(t *testing.T) {
+	runTwoMachines(t, "--cells 6 --deep-cells 0 --control 1s",
+		"committed 6 jobs", "read back 6 of the 6 cells", "| With no coordinator |", "| Ingest, step 3: commit | 60 |", "| Job, step 3: merging |")
+}
+
+func TestTwoMachinesWriteAndCheckOneCellBesideSmallJobs(t *testing.T) {
+	runTwoMachines(t, "--big-cell-gb 3 --cells 8 --rate 1",
+		"The big cell had 30 runs", "found its 1562400 rows right", "read back 8 of the 8 cells", "| While it merged |", "| Only quiet merges were left |")
+}
+
+// runTwoMachines runs a fleet of two with some flags, and requires its timeline to have some texts.
+func runTwoMachines(t *testing.T, flags string, wanted ...string) {
 	if testing.Short() || runtime.GOOS != "linux" {
 		t.Skip("starts processes, and reads Linux's counts")
 	}
@@ -43,9 +57,17 @@ func TestTwoMachinesShareABackfillAndGiveOneTimeline(t *testing.T) {
 		labs.Go(func() error {
 			defer stop()
 			var log bytes.Buffer
-			args := fmt.Sprint("fleet --seed 1 --name two --tables 7 --cells 6 --deep-cells 0 --shrink 200 --slots 2 --listings 20 --machines 2 --machine ", machine)
-			if err := Bench(ctx, append(strings.Fields(args), "--out", dir, "--dealer", dealer, "--control", "1s", "--cluster", cluster.Addresses()[0]), &log, &log); err != nil {
+			args := fmt.Sprint("fleet --seed 1 --name two --tables 7 --shrink 200 --slots 2 --listings 20 --machines 2 --machine ", machine, " ", flags)
+			if err := Bench(ctx, append(strings.Fields(args), "--out", dir, "--dealer", dealer, "--cluster", cluster.Addresses()[0]), &log, &log); err != nil {
 				return fmt.Errorf("%w\n%s", err, &log)
+			}
+			var record timeline.Record
+			data, err := os.ReadFile(filepath.Join(dir, "record.json"))
+			if err := errors.Join(err, json.Unmarshal(data, &record)); err != nil {
+				return err
+			}
+			if record.IngestedBytes == 0 || record.CheckedRows == 0 {
+				return fmt.Errorf("machine %d wrote %d bytes, and read %d rows back", machine, record.IngestedBytes, record.CheckedRows)
 			}
 			return nil
 		})
@@ -57,12 +79,26 @@ func TestTwoMachinesShareABackfillAndGiveOneTimeline(t *testing.T) {
 	if err := timeline.Report(t.Context(), dirs, &tables, nil); err != nil {
 		t.Fatal(err)
 	}
-	for _, want := range []string{"2 machines", "and 4 slots", "committed 6 jobs", "read back 6 of the 6 cells", "| With no coordinator |", "| Ingest, step 3: commit | 60 |", "| Job, step 3: merging |"} {
+	for _, want := range append(wanted, "2 machines", "and 4 slots") {
 		if !strings.Contains(tables.String(), want) {
 			t.Errorf("the timeline lacks %q:\n%s", want, &tables)
 		}
 	}
-	if strings.Contains(tables.String(), "did not end") {
-		t.Errorf("a phase has no end:\n%s", &tables)
+	if strings.Contains(tables.String(), "did not end") || strings.Contains(tables.String(), "had no job") {
+		t.Errorf("a phase has no end, or a cell no job:\n%s", &tables)
+	}
+}
+
+func TestAFleetWritesCellsOfUnequalDepthInFlushes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts processes")
+	}
+	const args = "fleet --json --seed 1 --tables 7 --cells 9 --deep-cells 1 --deep-files 12 --shrink 500 --slots 2 --listings 20 --delete-delay 1s --arrival live --packs --flush 4"
+	var out, log bytes.Buffer
+	if err := Bench(t.Context(), append(strings.Fields(args), "--out", t.TempDir()), &out, &log); err != nil {
+		t.Fatalf("%v\n%s", err, &log)
+	}
+	if want := `"ingested_files":102`; !strings.Contains(out.String(), want) {
+		t.Errorf("the report lacks %s:\n%s", want, &out)
 	}
 }

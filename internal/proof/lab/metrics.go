@@ -196,13 +196,19 @@ func (m *metricsRun) plan(ctx context.Context) error {
 	})
 }
 
-// writeCell commits the ith cell's files one after another, each in an ingest of its own.
-func (m *metricsRun) writeCell(ctx context.Context, i int) error {
-	plan, by := m.planned[i], m.cluster.client(i)
+// takeCell makes the ith cell one of those that this machine writes and checks.
+func (m *metricsRun) takeCell(i int) sampledCell {
+	plan := m.planned[i]
 	cell := sampledCell{plan, samples.NewCell(m.metrics.kindOf(plan.table), mix(m.seed, uint64(i), 4), plan.fileBytes, m.metrics.late)}
 	m.sampling.Lock()
+	defer m.sampling.Unlock()
 	m.sampled = append(m.sampled, cell)
-	m.sampling.Unlock()
+	return cell
+}
+
+// writeCell commits the ith cell's files one after another, each in an ingest of its own.
+func (m *metricsRun) writeCell(ctx context.Context, i int) error {
+	cell, by := m.takeCell(i), m.cluster.client(i)
 	for range cell.files {
 		began := time.Now()
 		ingest, err := m.beginIngest(ctx, by, cell.table.name)
@@ -218,12 +224,17 @@ func (m *metricsRun) writeCell(ctx context.Context, i int) error {
 		if err := m.commitIngest(ctx, cell.table, ingest, []*tampv1.Run{{Partition: partition, Window: cell.window, Files: files}}); err != nil {
 			return err
 		}
-		m.tally.ingest.add(time.Since(began))
-		m.begins.add(begun.Sub(began))
-		m.uploads.add(uploaded.Sub(begun))
-		m.commits.add(time.Since(uploaded))
+		m.timeSteps(began, begun, uploaded)
 	}
 	return nil
+}
+
+// timeSteps records the steps of an ingest, or of a flush, that has just committed.
+func (m *metricsRun) timeSteps(began, begun, uploaded time.Time) {
+	m.tally.ingest.add(time.Since(began))
+	m.begins.add(begun.Sub(began))
+	m.uploads.add(uploaded.Sub(begun))
+	m.commits.add(time.Since(uploaded))
 }
 
 // drain returns once write has returned, no merge is left and the garbage is gone. Readers list the tables meanwhile.
@@ -292,14 +303,7 @@ func (m *metricsRun) checkCells(ctx context.Context, r *metricsReport) error {
 		runs := listing.GetRuns()
 		found, err := cell.Check(runs, func(file *tampv1.File) ([]byte, error) {
 			raise(&largest, int64(file.GetBytes()))
-			body, err := m.store.Get(ctx, file.GetPath(), 0, int64(file.GetBytes()))
-			if err != nil {
-				return nil, err
-			}
-			defer body.Close()
-			data := make([]byte, file.GetBytes())
-			_, err = io.ReadFull(body, data)
-			return data, err
+			return m.download(ctx, file.GetPath(), int64(file.GetBytes()))
 		})
 		if err != nil {
 			return fmt.Errorf("check window %d of %s, which is %s: %w", cell.window, cell.table.name, cell.Kind, err)
@@ -314,4 +318,15 @@ func (m *metricsRun) checkCells(ctx context.Context, r *metricsReport) error {
 	r.RowsRead, r.StoredPerByte, r.LargestFileMB = rows.Load(), ratio(stored.Load(), m.tally.ingestedBytes.Load()), ratio(largest.Load(), 1e6)
 	r.RunsAtRest, r.MostRunsAtRest, r.FilesAtRest = ratio(runCount.Load(), len(m.sampled)), mostRuns.Load(), fileCount.Load()
 	return err
+}
+
+func (m *metricsRun) download(ctx context.Context, path string, size int64) ([]byte, error) {
+	body, err := m.store.Get(ctx, path, 0, size)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	data := make([]byte, size)
+	_, err = io.ReadFull(body, data)
+	return data, err
 }

@@ -40,10 +40,10 @@ func (b *bench) rowsOf(t *table, window int64, run int) []format.Row {
 	return rows
 }
 
-// survivors returns, in key order, what a scan of a cell must give. It shares no code with the merge.
-func (b *bench) survivors(t *table, window int64) []format.Row {
+// survivors returns, in key order, what a scan of a cell must give after so many runs. It shares no code with the merge.
+func (b *bench) survivors(t *table, window int64, runs int) []format.Row {
 	newest := map[string]format.Row{}
-	for run := range b.fanIn {
+	for run := range runs {
 		for _, row := range b.rowsOf(t, window, run) {
 			newest[string(row.Key)] = row
 			if row.Deleted {
@@ -63,7 +63,7 @@ func (f *burstRun) checkRows(ctx context.Context) (uint64, error) {
 		if err != nil {
 			return fmt.Errorf("list %s: %w", t.name, err)
 		}
-		want := f.survivors(t, window)
+		want := f.survivors(t, window, f.uploads[i].written)
 		found.Add(uint64(len(want)))
 		err = format.Scan(ctx, f.store, sstables(f.name), listing.GetTable().GetSpec(), listing.GetRuns(), func(_ *tampv1.Run, row *format.Row) error {
 			if len(want) == 0 || !bytes.Equal(row.Key, want[0].Key) || !bytes.Equal(row.Value, want[0].Value) {

@@ -23,7 +23,7 @@ type scenario struct {
 }
 
 func scenarios() []scenario {
-	return []scenario{commit, cycle, burst, backfill, metrics, fleetScenario, merge, policy, idle, hotTable, failover, peak, rolling, crowd, overload, badDay, list, scale}
+	return []scenario{commit, cycle, burst, backfill, metrics, fleetScenario, merge, policy, idle, hotTable, failover, peak, rolling, crowd, overload, badDay, steady, list, scale}
 }
 
 func findScenario(args []string, out io.Writer) (scenario, error) {

@@ -20,11 +20,11 @@ const (
 
 // storeFlags choose the store of a scenario that has one.
 type storeFlags struct {
-	// packs gives the tables packs.
-	packs  bool
-	kind   string
-	model  distant.Model
-	madeUp bool
+	// packs gives the tables packs, and halfPacked every second one.
+	packs, halfPacked bool
+	kind              string
+	model             distant.Model
+	madeUp            bool
 	// modelFlags are the names of those that only the distant store has.
 	modelFlags []string
 }

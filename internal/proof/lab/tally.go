@@ -20,6 +20,8 @@ type tally struct {
 	fed, jobs, inputs, retired atomic.Uint64
 	ingestedBytes, mergedBytes atomic.Uint64
 	redone, regranted, invalid atomic.Uint64
+	// narrow counts the jobs with fewer inputs than the fan-in, as quiet merges have.
+	narrow atomic.Uint64
 
 	// keeping is for scenarios that look at single attempts afterwards.
 	keeping atomic.Bool
@@ -67,6 +69,9 @@ func (b *bench) settle(a attempt) {
 	}
 	if a.Number > 1 {
 		t.regranted.Add(1)
+	}
+	if a.Inputs < uint64(b.fanIn) {
+		t.narrow.Add(1)
 	}
 	t.inputs.Add(a.Inputs)
 	t.retired.Add(a.Removed.Files)

@@ -95,7 +95,7 @@ func (o *operator) misuse(request *tampv1.ImportRequest) {
 func (o *operator) releaseUnneeded(spec *tampv1.TableSpec) {
 	var parts []*tampv1.Unneeded
 	if c := o.peek(spec); c != nil {
-		for t := range c.WithUnneeded(0) {
+		for t := range c.Reader().WithUnneeded(0) {
 			for part := range t.Image().Unneeded(pick(o.world, 1, 1000)) {
 				parts = append(parts, part)
 				break

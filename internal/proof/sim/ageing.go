@@ -125,13 +125,13 @@ func wait[T any](a *ager, start func(done func(*T))) (answer *T, err error) {
 }
 
 // look reads through any replica.
-func look[T any](a *ager, take func(*catalog.Catalog, *catalog.Table) *T) (*T, error) {
+func look[T any](a *ager, take func(*catalog.Reader, *catalog.Table) *T) (*T, error) {
 	hosts := a.hostsOf(a.groups[rules.ShardOf(a.spec.GetName(), a.plan.genesis.GetShards())])
 	if len(hosts) == 0 {
 		return nil, errNoAnswer
 	}
 	return wait(a, func(done func(*T)) {
-		readCatalog(a.process, pick(a.world, hosts...), func(c *catalog.Catalog) func() *T {
+		readCatalog(a.process, pick(a.world, hosts...), func(c *catalog.Reader) func() *T {
 			var found *T
 			if t := c.Table(a.spec.GetName()); t != nil && c.RefuseRead() == nil {
 				found = take(c, t)
@@ -155,7 +155,7 @@ func (a *ager) perform(cmd *wire.Command) error {
 }
 
 func (a *ager) Get(context.Context) (*tampv1.Table, error) {
-	return look(a, func(_ *catalog.Catalog, t *catalog.Table) *tampv1.Table { return t.Info() })
+	return look(a, func(_ *catalog.Reader, t *catalog.Table) *tampv1.Table { return t.Info() })
 }
 
 func (a *ager) Alter(_ context.Context, req *tampv1.AlterTableRequest) error {
@@ -216,7 +216,7 @@ func (a *ager) Scan(_ context.Context, q ageing.Query) (*tampv1.Listing, []agein
 	if proto.Equal(list, a.list) {
 		since = a.cursor
 	}
-	update, err := look(a, func(c *catalog.Catalog, t *catalog.Table) *table.Update {
+	update, err := look(a, func(c *catalog.Reader, t *catalog.Table) *table.Update {
 		if q.Follow {
 			return new(c.FollowFor(t, since, list))
 		}
@@ -287,7 +287,7 @@ func (a *ager) CancelDeletion(_ context.Context, request uint64) error {
 }
 
 func (a *ager) Deletions(context.Context) ([]*tampv1.Deletion, error) {
-	list, err := look(a, func(c *catalog.Catalog, t *catalog.Table) *tampv1.DeletionList {
+	list, err := look(a, func(c *catalog.Reader, t *catalog.Table) *tampv1.DeletionList {
 		return &tampv1.DeletionList{Deletions: c.Deletions(t, 0)}
 	})
 	return list.GetDeletions(), err

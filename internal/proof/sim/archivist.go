@@ -46,7 +46,7 @@ func (a *archivist) rest() {
 		if h == nil || !a.plan.archiving && !a.weather.tidying {
 			return
 		}
-		for _, hold := range catalog.Register(h.shard.Catalog().Backups()) {
+		for _, hold := range catalog.Register(h.shard.Catalog().Reader().Backups()) {
 			switch id := backup.IDOf(hold); {
 			// After a fork, one that is running may take its whole hour to fail.
 			case hold.GetState() != wire.BackupState_BACKUP_STATE_COMPLETE && (hold.GetEpoch() || !a.forked || !a.weather.tidying):
@@ -65,7 +65,7 @@ func (a *archivist) rest() {
 func (a *archivist) mustEndASilence() bool {
 	return a.wasSilent && a.silences > a.covered && (!a.madeLast || slices.ContainsFunc(a.groups, func(g *group) bool {
 		h := a.leaderOf(g)
-		return h != nil && h.shard.Catalog().SparesLapsed()
+		return h != nil && h.shard.Catalog().Reader().SparesLapsed()
 	}))
 }
 
@@ -83,7 +83,7 @@ func (a *archivist) create(ctx context.Context, by agent) error {
 		shard := rules.ShardOf(spec.GetName(), a.plan.genesis.GetShards())
 		list := &tampv1.ListFilesRequest{Table: spec.GetName()}
 		read := &check.Read{Request: &check.Read_List{List: list}}
-		if t := a.stateOfTag(shard, hold.GetParts()[shard]).Table(spec.GetName()); t != nil {
+		if t := a.stateOfTag(shard, hold.GetParts()[shard]).Reader().Table(spec.GetName()); t != nil {
 			read.Table, read.Runs, read.Scanned = t.Info(), runsOf(t), true
 		}
 		a.record(&check.Event{Client: a.name, SentNs: int64(sent), ReceivedNs: int64(a.now), What: &check.Event_Read{Read: read}})

@@ -49,7 +49,7 @@ func (c choreHost) refuseCopy(ctx context.Context) error {
 	if !c.h.copied || c.h.takenOver {
 		return nil
 	}
-	step := &wire.ChainStep{Tenure: c.h.shard.Catalog().Chain().GetTenure(), Step: &wire.ChainStep_Enter{Enter: chainstate.Copy}}
+	step := &wire.ChainStep{Tenure: c.h.shard.Catalog().Reader().Chain().GetTenure(), Step: &wire.ChainStep_Enter{Enter: chainstate.Copy}}
 	_, err := chores.LogChain(ctx, c, c.h.group.id, step)
 	return cmp.Or(err, errors.New("the data folders are copies"))
 }
@@ -71,19 +71,19 @@ func (h *host) logger() *slog.Logger {
 func (c choreHost) Leads() bool { return c.h.leads() && !c.h.running.stopped }
 
 // Inspect implements chores.Shard.
-func (c choreHost) Inspect(ctx context.Context, f func(*catalog.Catalog)) error {
+func (c choreHost) Inspect(ctx context.Context, f func(*catalog.Reader)) error {
 	if c.h.running.stopped {
 		return ctx.Err()
 	}
-	f(c.h.shard.Catalog())
+	f(c.h.shard.Catalog().Reader())
 	return nil
 }
 
 // Read implements chores.Shard. As on a real node, f never runs after it has returned.
-func (c choreHost) Read(_ context.Context, f func(*catalog.Catalog)) error {
+func (c choreHost) Read(_ context.Context, f func(*catalog.Reader)) error {
 	waiting, cause := true, errNoAnswer
 	err := c.h.block(func(done func()) {
-		readCatalog(c.h.running.process, c.h, func(cat *catalog.Catalog) func() *bool {
+		readCatalog(c.h.running.process, c.h, func(cat *catalog.Reader) func() *bool {
 			if waiting {
 				f(cat)
 			}
@@ -100,8 +100,8 @@ func (c choreHost) Read(_ context.Context, f func(*catalog.Catalog)) error {
 }
 
 // Outbox implements shipper.Shard.
-func (c choreHost) Outbox(ctx context.Context, f func(*catalog.Catalog, *outbox.Outbox)) error {
-	return c.Inspect(ctx, func(cat *catalog.Catalog) { f(cat, c.h.shard.Outbox()) })
+func (c choreHost) Outbox(ctx context.Context, f func(*catalog.Reader, *outbox.Outbox)) error {
+	return c.Inspect(ctx, func(cat *catalog.Reader) { f(cat, c.h.shard.Outbox()) })
 }
 
 // Now gives the store's clock, which no node's skew moves.

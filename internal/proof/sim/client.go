@@ -313,10 +313,10 @@ func commandTo(caller *process, s *server, shard *uint32, cmd *wire.Command, don
 
 // readCatalog reads through a replica. Take runs on the replica's loop, and what it returns runs later, as
 // it would off the loop. Done gets nil if the read failed.
-func readCatalog[T any](caller *process, h *host, take func(*catalog.Catalog) func() *T, done func(*T)) {
+func readCatalog[T any](caller *process, h *host, take func(*catalog.Reader) func() *T, done func(*T)) {
 	reply := once(caller, pick(caller.world, patience, 4*patience), done)
 	h.after(h.latency(), func() {
-		h.shard.Read(h.clock(), func(c *catalog.Catalog, err error) {
+		h.shard.Read(h.clock(), func(c *catalog.Reader, err error) {
 			if err != nil {
 				h.reach("read finds no leader")
 				reply(nil)
@@ -342,7 +342,7 @@ func (c *client) read(request *check.Read, done func(*check.Read)) {
 		h = hosts[i]
 		c.reach("read through a paused leader")
 	}
-	readCatalog(c.process, h, func(cat *catalog.Catalog) func() *check.Read {
+	readCatalog(c.process, h, func(cat *catalog.Reader) func() *check.Read {
 		if cmp.Or(cat.RefuseRead(), cat.RefuseIfStale()) != nil {
 			c.reach("listing refused")
 			return func() *check.Read { return nil }

@@ -82,7 +82,7 @@ func (w *world) checkClonesFiles() {
 		if h == nil {
 			continue
 		}
-		for _, path := range slices.Sorted(maps.Keys(liveFiles(h.shard.Catalog()))) {
+		for _, path := range slices.Sorted(maps.Keys(liveFiles(h.shard.Catalog().Reader()))) {
 			if w.reach("checked: files of a clone"); w.store.objects[path] == nil && !w.store.excused[path] && !strings.HasPrefix(path, w.root()+"/") {
 				w.fail("Export: the clone, history %d, needs %s, which is gone", w.id, path)
 			}

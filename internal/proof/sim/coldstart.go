@@ -58,7 +58,7 @@ func (w *world) mustKnowToken(name rules.ObjectName) bool {
 		known = known || name.Counter-first < mostTokens
 	}
 	for l := w.store.heads[shard]; l != nil; l = l.parent {
-		known = known || l.state != nil && name.Counter-l.state.Chain().GetEpoch().GetFirstCounter() < mostTokens
+		known = known || l.state != nil && name.Counter-l.state.Reader().Chain().GetEpoch().GetFirstCounter() < mostTokens
 	}
 	return known && w.worlds[0].plan.genesis.GetLevel() >= wire.Level4
 }

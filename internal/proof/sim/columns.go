@@ -20,10 +20,10 @@ func (w *world) planNewColumns() {
 
 func (o *operator) addColumn(spec *tampv1.TableSpec) {
 	c := o.peek(spec)
-	if c == nil || c.Table(spec.GetName()) == nil {
+	if c == nil || c.Reader().Table(spec.GetName()) == nil {
 		return
 	}
-	t := c.Table(spec.GetName())
+	t := c.Reader().Table(spec.GetName())
 	info, options := t.Info(), t.Spec().GetFormatOptions()
 	if options != spec.GetFormatOptions() && t.AddColumnsBefore() == 0 && info.GetFiles() > 0 {
 		o.reach("every file has a new column")

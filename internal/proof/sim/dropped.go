@@ -12,11 +12,11 @@ import (
 func (w *world) resumeDropped(last *task) *task {
 	for _, g := range w.groups {
 		h := w.leaderOf(g)
-		if last.underWay() || h == nil || len(h.shard.Catalog().Incarnations()) < 2 || h.shard.Catalog().RefuseWrite() != nil {
+		if last.underWay() || h == nil || len(h.shard.Catalog().Reader().Incarnations()) < 2 || h.shard.Catalog().Reader().RefuseWrite() != nil {
 			continue
 		}
 		var resumes []*wire.Command
-		for t := range h.shard.Catalog().TablesAfter(0) {
+		for t := range h.shard.Catalog().Reader().TablesAfter(0) {
 			if t.DroppedAndPaused() {
 				req := &tampv1.AlterTableRequest{Table: t.Spec().GetName(), Id: uint64(t.ID()), Revision: t.Info().GetRevision(), DeletingPaused: new(false)}
 				resumes = append(resumes, &wire.Command{Op: &wire.Command_AlterTable{AlterTable: req}})

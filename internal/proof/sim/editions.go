@@ -79,7 +79,7 @@ func (w *world) load(ctx context.Context, by agent) error {
 	var paths []string
 	var in *store
 	err = w.block(func(done func()) {
-		readCatalog(w.running.process, pick(w, hosts...), func(c *catalog.Catalog) func() *store {
+		readCatalog(w.running.process, pick(w, hosts...), func(c *catalog.Reader) func() *store {
 			t := c.Table(name)
 			if t == nil || uint64(t.ID()) != edition.GetTableId() || c.Incarnation() != edition.GetIncarnation() || c.RefuseRead() != nil {
 				return func() *store { return nil }
@@ -136,6 +136,6 @@ func (s *store) checkLoad(by *world, granted time.Duration, manifest string, pat
 func (w *world) leftoverManifests() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(w.store.own)), func(path string) bool {
 		name, ours := rules.ParseEditionPath(root, path)
-		return !ours || !slices.Contains(w.leaderOf(w.groups[rules.ShardOfTableID(name.Table)]).shard.Catalog().Incarnations(), name.Incarnation)
+		return !ours || !slices.Contains(w.leaderOf(w.groups[rules.ShardOfTableID(name.Table)]).shard.Catalog().Reader().Incarnations(), name.Incarnation)
 	})
 }

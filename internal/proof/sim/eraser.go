@@ -37,8 +37,8 @@ func erasingWorld(seed uint64, trace io.Writer) *world {
 // resumeDeletions is the operator who lets go on those that an override has paused.
 func resumeDeletions(c *client) {
 	for _, spec := range c.plan.tables {
-		if shard := c.peek(spec); shard != nil && shard.Table(spec.GetName()) != nil {
-			if t := shard.Table(spec.GetName()).Info(); t.GetDeletionsPaused() {
+		if shard := c.peek(spec); shard != nil && shard.Reader().Table(spec.GetName()) != nil {
+			if t := shard.Reader().Table(spec.GetName()).Info(); t.GetDeletionsPaused() {
 				request := &tampv1.AlterTableRequest{Table: spec.GetName(), Id: t.GetId(), Revision: t.GetRevision(), ResumeDeletions: true}
 				command(c.process, pick(c.world, c.nodes...).server, &wire.Command{Op: &wire.Command_AlterTable{AlterTable: request}}, func(*wire.Outcome) {})
 			}
@@ -153,7 +153,7 @@ func (e *erasure) watch() {
 		again()
 		return
 	}
-	readCatalog(e.process, pick(e.world, hosts...), func(c *catalog.Catalog) func() *tampv1.Deletion {
+	readCatalog(e.process, pick(e.world, hosts...), func(c *catalog.Reader) func() *tampv1.Deletion {
 		found := &tampv1.Deletion{}
 		if t := c.Table(name); t != nil {
 			all := c.Deletions(t, 0)

@@ -13,7 +13,7 @@ func (w *world) noteWaitsForTheStore(since time.Duration) {
 	}
 	for _, g := range w.groups {
 		for _, h := range w.hostsOf(g) {
-			if h.leads() && h.shard.Catalog().AwaitsLook() {
+			if h.leads() && h.shard.Catalog().Reader().AwaitsLook() {
 				w.recordFault(&check.Fault{Kind: "no store after a cold start", Effect: check.Effect_EFFECT_OUTAGE, Shard: &g.id}, max(since, g.lastOutageAt), aftermath)
 			}
 		}

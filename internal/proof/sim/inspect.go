@@ -164,13 +164,13 @@ func (h *host) inspectDurable(index uint64) {
 
 func (h *host) inspectCatalog() {
 	c := h.shard.Catalog()
-	if err := c.Check(); err != nil {
+	if err := c.Reader().Check(); err != nil {
 		h.fail("%v breaks an invariant at index %d: %w", h, h.status.Applied, err)
 	}
-	if diverged := c.Diverged(); len(diverged) > 0 {
+	if diverged := c.Reader().Diverged(); len(diverged) > 0 {
 		h.fail("%v has logged that replicas differ, though no memory is faulty: %v", h, diverged)
 	}
-	h.agree(h.group.catalogs, "catalog", h.status.Applied, binary.LittleEndian.AppendUint64(h.bytesOf(c.Freeze()), c.Digest()))
+	h.agree(h.group.catalogs, "catalog", h.status.Applied, binary.LittleEndian.AppendUint64(h.bytesOf(c.Storage().Freeze()), c.Storage().Digest()))
 }
 
 func (h *host) inspectWrite(write *replica.Write, stored *storedWrite) {
@@ -199,7 +199,7 @@ func (h *host) inspectSnapshot(index uint64, whole []byte) {
 			h.fail("%v has a snapshot that does not convert: %w", h, err)
 			return
 		}
-		whole = h.bytesOf(state.(*shard.State).Current().Freeze())
+		whole = h.bytesOf(state.(*shard.State).Current().Storage().Freeze())
 	}
 	h.agree(h.group.snapshots, "snapshot", index, whole)
 }

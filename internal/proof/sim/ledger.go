@@ -135,7 +135,7 @@ func (w *world) noteRevoked(name string, in *store, asked time.Duration) {
 	// In a move, either store may have settled it.
 	if head := in.heads[catalog.CredentialShard]; in.rolledBackAt < asked && (!w.forked || len(w.stores) == 1) {
 		in.revoked[name] = true
-		if len(w.stores) == 1 && (head == nil || slices.Contains(usableCredentials(w.stateAt(head).Catalog), name)) {
+		if len(w.stores) == 1 && (head == nil || slices.Contains(usableCredentials(w.stateAt(head).Reader()), name)) {
 			w.fail("Revocation: that of %q is acknowledged, and the head, %v, lacks it", name, head)
 		}
 	}
@@ -212,7 +212,7 @@ func (s *store) checkHead(shard uint32) {
 func (u *universe) includes(l, earlier *link) bool {
 	for ; l != nil && l.name > earlier.name; l = l.parent {
 		if l.parent == nil || l.parent.name < earlier.name && l.by == earlier.by && u.claimOf(l).inLoss {
-			return u.stateAt(l).Chain().Owns(earlier.name)
+			return u.stateAt(l).Reader().Chain().Owns(earlier.name)
 		}
 	}
 	return l == earlier
@@ -259,7 +259,7 @@ func (s *store) checkRevocations(l *link) {
 	if l.shard != catalog.CredentialShard || l != s.heads[l.shard] || l.sealed {
 		return
 	}
-	for _, name := range usableCredentials(s.stateAt(l).Catalog) {
+	for _, name := range usableCredentials(s.stateAt(l).Reader()) {
 		if s.reach("checked: credentials"); s.revoked[name] || s.revocations[name] && !s.parted[l.shard] && !s.anyRolledBack() {
 			s.fail("Revocation: %v is settled in %v, and lacks that of %q", l, s, name)
 		}

@@ -94,7 +94,7 @@ func (s *server) startMover() {
 			mover = placement.Mover{}
 			return
 		}
-		s.learn(h.shard.Catalog().Placement())
+		s.learn(h.shard.Catalog().Reader().Placement())
 		mover.MendAfter = s.days.mendAfter
 		if !s.dead {
 			s.propose(mover.Next(s.now, s.node.placement, s.statuses(), false))

@@ -128,7 +128,7 @@ func (w *world) peek(spec *tampv1.TableSpec) *catalog.Catalog {
 
 func (w *world) pausedByOverride() *tampv1.TableSpec {
 	for _, spec := range w.plan.tables {
-		if c := w.peek(spec); c != nil && c.Table(spec.GetName()) != nil && c.Table(spec.GetName()).Info().GetDeletingPaused() && len(c.Incarnations()) > 1 {
+		if c := w.peek(spec); c != nil && c.Reader().Table(spec.GetName()) != nil && c.Reader().Table(spec.GetName()).Info().GetDeletingPaused() && len(c.Reader().Incarnations()) > 1 {
 			return spec
 		}
 	}
@@ -139,7 +139,7 @@ func (o *operator) cancel(spec *tampv1.TableSpec) {
 	request := &tampv1.CancelJobRequest{Table: spec.GetName()}
 	record := &check.Admin{Request: &check.Admin_Cancel{Cancel: request}}
 	if c := o.peek(spec); c != nil {
-		statuses, _ := c.Jobs(c.Table(spec.GetName()), nil, 10)
+		statuses, _ := c.Reader().Jobs(c.Reader().Table(spec.GetName()), nil, 10)
 		if jobs := slices.Collect(statuses); len(jobs) > 0 {
 			job := pick(o.world, jobs...).GetJob()
 			request.Job, record.Merge = job.GetId(), job.GetMerge()
@@ -200,8 +200,8 @@ func (o *operator) replace(spec *tampv1.TableSpec) {
 			// An override has paused deleting. A late copy of the drop may overtake this.
 			o.reach("drop refused while paused")
 			resume := &tampv1.AlterTableRequest{Table: spec.GetName(), Id: request.GetId(), DeletingPaused: new(false)}
-			if c := o.peek(spec); c != nil && c.Table(spec.GetName()) != nil {
-				resume.Revision = c.Table(spec.GetName()).Info().GetRevision()
+			if c := o.peek(spec); c != nil && c.Reader().Table(spec.GetName()) != nil {
+				resume.Revision = c.Reader().Table(spec.GetName()).Info().GetRevision()
 			}
 			o.ask(&check.Admin{Request: &check.Admin_Alter{Alter: resume}}, &wire.Command{Op: &wire.Command_AlterTable{AlterTable: resume}}, func(*wire.Outcome) { o.replace(spec) })
 			return

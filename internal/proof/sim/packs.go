@@ -199,7 +199,7 @@ func (m *mirror) misses(s *store, path string) bool {
 func (w *world) isInSpentPack(path string) bool {
 	pack, isPack := packname.ParsePath(root, objectOf(path))
 	return isPack && (w.packs.spent[pack] || slices.ContainsFunc(w.hostsOf(w.groups[pack.Shard]), func(h *host) bool {
-		r, _ := h.shard.Catalog().PackFacts().Records.Find(pack)
+		r, _ := h.shard.Catalog().Reader().PackFacts().Records.Find(pack)
 		w.packs.spent[pack] = r.Files > 0 && r.IsComplete() && r.Known == 0
 		return w.packs.spent[pack]
 	}))
@@ -231,7 +231,7 @@ func (w *world) stillPacked() string {
 				}
 			}
 		}
-		if t := w.peek(spec).Table(spec.GetName()); t != nil && t.Spec().GetPacks() == tampv1.Packs_PACKS_ENDING {
+		if t := w.peek(spec).Reader().Table(spec.GetName()); t != nil && t.Spec().GetPacks() == tampv1.Packs_PACKS_ENDING {
 			return "the packs of " + spec.GetName() + " have not ended"
 		}
 	}

@@ -30,7 +30,7 @@ type readings struct {
 
 // beginReading returns one that shows nothing until its flaw is cleared.
 func (h *host) beginReading(s *store, path string) *reading {
-	settled := h.links[h.chainFolder(h.group.id)+h.shard.Catalog().Chain().GetSettledName()]
+	settled := h.links[h.chainFolder(h.group.id)+h.shard.Catalog().Reader().Chain().GetSettledName()]
 	r := &reading{store: s, claims: h.readings.claims, settled: settled, flaw: "has not ended"}
 	if h.readings.byPath == nil {
 		h.readings.byPath = map[string][]*reading{}
@@ -84,8 +84,8 @@ func (b hostBucket) Delete(ctx context.Context, paths []string) map[string]error
 
 func (b hostBucket) judgeDeletion(paths []string) {
 	c := b.h.shard.Catalog()
-	live, known := liveFiles(c), map[string]bool{}
-	for t := range c.TablesAfter(0) {
+	live, known := liveFiles(c.Reader()), map[string]bool{}
+	for t := range c.Reader().TablesAfter(0) {
 		for path := range t.Known {
 			known[path] = true
 		}

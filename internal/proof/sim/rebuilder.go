@@ -55,10 +55,10 @@ func (c *client) findMissing(spec *tampv1.TableSpec, done func()) {
 // rebuild is given a run with only the lost file. It reports whether it has anything to commit.
 func (h *holder) rebuild(spec *tampv1.TableSpec, lost *tampv1.Run) bool {
 	old, shard := lost.GetFiles()[0], h.peek(spec)
-	if shard == nil || shard.Table(spec.GetName()) == nil {
+	if shard == nil || shard.Reader().Table(spec.GetName()) == nil {
 		return false
 	}
-	trace := catalog.Trace(shard.Table(spec.GetName()).Image(), &tampv1.TraceFileRequest{Path: old.GetPath()})
+	trace := catalog.Trace(shard.Reader().Table(spec.GetName()).Image(), &tampv1.TraceFileRequest{Path: old.GetPath()})
 	plan := ancestry.Of(old.GetPath(), trace, ancestry.Plain, func(path string) bool { return h.store.objects[path] != nil && !h.store.objects[path].damaged })
 	careless := len(plan.Inputs) > 1 && h.oneIn(4)
 	if careless {
@@ -116,7 +116,7 @@ func (r sentRebuild) hasCommitted() bool { return r.by.someReplicaKnows(r.spec, 
 // someReplicaKnows reports whether a file is live, kept or waiting as garbage, as any replica has it.
 func (w *world) someReplicaKnows(spec *tampv1.TableSpec, path string) bool {
 	for _, h := range w.hostsOf(w.groups[rules.ShardOf(spec.GetName(), w.plan.genesis.GetShards())]) {
-		if t := h.shard.Catalog().Table(spec.GetName()); t != nil && slices.Contains(slices.Collect(t.Image().Known), path) {
+		if t := h.shard.Catalog().Reader().Table(spec.GetName()); t != nil && slices.Contains(slices.Collect(t.Image().Known), path) {
 			return true
 		}
 	}

@@ -49,8 +49,8 @@ func (o *operator) curate(spec *tampv1.TableSpec) {
 }
 
 func (w *world) peekRuns(spec *tampv1.TableSpec) []*tampv1.Run {
-	if c := w.peek(spec); c != nil && c.Table(spec.GetName()) != nil {
-		return runsOf(c.Table(spec.GetName()))
+	if c := w.peek(spec); c != nil && c.Reader().Table(spec.GetName()) != nil {
+		return runsOf(c.Reader().Table(spec.GetName()))
 	}
 	return nil
 }
@@ -135,7 +135,7 @@ func startFollower(c *client) {
 			return
 		}
 		var update table.Update
-		readCatalog(c.process, pick(c.world, hosts...), func(cat *catalog.Catalog) func() *check.Read {
+		readCatalog(c.process, pick(c.world, hosts...), func(cat *catalog.Reader) func() *check.Read {
 			t := cat.Table(list.GetTable())
 			if t == nil || cat.RefuseRead() != nil {
 				return func() *check.Read { return nil }

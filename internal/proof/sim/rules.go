@@ -40,9 +40,9 @@ func (s *store) checkHeadKnows(path string, by *world) {
 	if !ours || s.uploadsGivenUp && len(s.worlds) > 1 || s.uploaded[path] == nil {
 		return
 	}
-	if head == nil || name.Counter > s.stateAt(head).LastCounter() {
+	if head == nil || name.Counter > s.stateAt(head).Reader().LastCounter() {
 		s.fail("File: history %d deletes %s, whose token the head, %v, has yet to issue", by.id, path, head)
-	} else if open, _ := s.stateAt(head).TableOfToken(wire.Token{Counter: name.Counter}); open != 0 {
+	} else if open, _ := s.stateAt(head).Reader().TableOfToken(wire.Token{Counter: name.Counter}); open != 0 {
 		s.fail("File: history %d deletes %s, whose lease is open in the head, %v", by.id, path, head)
 	}
 }

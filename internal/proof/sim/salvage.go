@@ -133,7 +133,7 @@ func (w *world) checkRowsAtTheEnd() {
 	}
 	live := map[string]uint64{}
 	for _, g := range w.groups {
-		maps.Copy(live, liveFiles(w.leaderOf(g).shard.Catalog()))
+		maps.Copy(live, liveFiles(w.leaderOf(g).shard.Catalog().Reader()))
 	}
 	counts := w.rowsOf(live)
 	for _, value := range slices.Sorted(maps.Keys(counts)) {

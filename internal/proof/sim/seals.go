@@ -66,11 +66,11 @@ func (s *store) endsWithNoteBefore(l *link) bool {
 // A move keeps its incarnation, so one that only forgets its seal does not pass.
 func (s *store) wasLeftInATakeover(l *link) bool {
 	state := s.stateAt(l)
-	if !l.by.takenOver && !l.by.afterTakeover || s.storeAt(state.Recovery().GetLeft().GetStore()) != s {
+	if !l.by.takenOver && !l.by.afterTakeover || s.storeAt(state.Reader().Recovery().GetLeft().GetStore()) != s {
 		return false
 	}
 	for here := range s.written {
-		if here != nil && here.shard == l.shard && here.state != nil && here.state.Incarnation() == state.Incarnation() {
+		if here != nil && here.shard == l.shard && here.state != nil && here.state.Reader().Incarnation() == state.Reader().Incarnation() {
 			return false
 		}
 	}
@@ -79,7 +79,7 @@ func (s *store) wasLeftInATakeover(l *link) bool {
 
 // rightlyWarnsOfFork reports whether a leader names the store that it has left, and that has its note and another history's head.
 func (h *host) rightlyWarnsOfFork() bool {
-	left := h.shard.Catalog().Recovery().GetLeft()
+	left := h.shard.Catalog().Reader().Recovery().GetLeft()
 	old := h.storeAt(left.GetStore())
 	_, noted := old.own[fmt.Sprintf("%s/chain/%016x/left/%d/%s", root, h.chainID(), h.group.id, left.GetLink())]
 	head := old.heads[h.group.id]

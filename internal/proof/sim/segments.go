@@ -286,7 +286,7 @@ func (h *host) forgetRot() {
 
 // forbidStalls fails the run if a step of the shard waits for the disk.
 func (h *host) forbidStalls(step func()) {
-	pager := h.shard.Catalog().Pager()
+	pager := h.shard.Catalog().Reader().Pager()
 	_, before := pager.Counts()
 	step()
 	if _, after := pager.Counts(); after > before {

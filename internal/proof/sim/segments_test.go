@@ -28,7 +28,7 @@ func TestEveryReplicaIsDamaged(t *testing.T) {
 	rotAll := func(w *world, _ *node) func() {
 		hosts := w.hostsOf(pick(w, w.groups...))
 		joinsChain := func(h *host) bool {
-			chain := h.shard.Catalog().Chain()
+			chain := h.shard.Catalog().Reader().Chain()
 			return chain.IsSettled(chain.GetNamed()) && h.shard.Outbox().HasLogAfter(chain.LastNamed())
 		}
 		if !slices.ContainsFunc(hosts, joinsChain) {

@@ -30,10 +30,10 @@ func (w *world) drawShipping() shipper.Config {
 // inspectChain follows each apply.
 func (h *host) inspectChain() {
 	if h.isClone() {
-		h.chain = h.shard.Catalog().Chain()
+		h.chain = h.shard.Catalog().Reader().Chain()
 		return
 	}
-	if tags := h.shard.Catalog().Backups(); tags != h.tags && h.group.id == catalog.BackupShard {
+	if tags := h.shard.Catalog().Reader().Backups(); tags != h.tags && h.group.id == catalog.BackupShard {
 		h.tags = tags
 		for _, hold := range tags.GetHolds() {
 			if !hold.GetEpoch() && hold.GetState() == wire.BackupState_BACKUP_STATE_COMPLETE {
@@ -41,12 +41,12 @@ func (h *host) inspectChain() {
 			}
 		}
 	}
-	state, before := h.shard.Catalog().Chain(), h.chain
+	state, before := h.shard.Catalog().Reader().Chain(), h.chain
 	if h.chain = state; state == before {
 		return
 	}
 	// An adopted state brings its own count of epochs.
-	if adoptions := h.shard.Catalog().Adoptions(); adoptions != h.adoptions {
+	if adoptions := h.shard.Catalog().Reader().Adoptions(); adoptions != h.adoptions {
 		h.adoptions = adoptions
 		h.noteAdoption()
 	}
@@ -54,7 +54,7 @@ func (h *host) inspectChain() {
 	h.inspectEpoch(state.GetEpoch().GetNumber())
 	folder := h.chainFolder(h.group.id)
 	if state.LastNamed() != before.LastNamed() && h.lastEntryNames(state.LastNamed()) {
-		h.noteCut(folder+state.LastNamed(), xxhash.Sum64(h.bytesOf(h.shard.Catalog().Freeze())))
+		h.noteCut(folder+state.LastNamed(), xxhash.Sum64(h.bytesOf(h.shard.Catalog().Storage().Freeze())))
 	}
 	if name := state.GetSettledName(); name != before.GetSettledName() && name != "" {
 		if l := h.links[folder+name]; l == nil {
@@ -68,11 +68,11 @@ func (h *host) inspectChain() {
 		h.reach("phase: " + phase.String())
 	}
 	// A takeover leaves a shard migrating, if it has yet to begin its chain.
-	takenOver := state.GetStage() == chainstate.Migrating && h.shard.Catalog().Recovery().GetTakenEpoch() != 0
+	takenOver := state.GetStage() == chainstate.Migrating && h.shard.Catalog().Reader().Recovery().GetTakenEpoch() != 0
 	if (state.GetStage() == chainstate.Arriving || takenOver) && h.mayPart[h.group.id] {
 		h.part(h.group.id)
 	}
-	leaves := state.Phase() == chainstate.Arriving && h.shard.Catalog().Settings().GetStoreMove().GetOldStoreGone() && before.Phase() == chainstate.Open
+	leaves := state.Phase() == chainstate.Arriving && h.shard.Catalog().Reader().Settings().GetStoreMove().GetOldStoreGone() && before.Phase() == chainstate.Open
 	if h.leads() && (leaves || state.HasLost()) {
 		h.group.warnedAt = h.now
 	}
@@ -96,7 +96,7 @@ func (h *host) inspectChain() {
 	h.noteSuccession(before)
 	if c := h.shard.Catalog(); h.leads() {
 		if h.group.id == catalog.ClusterShard {
-			h.store = h.storeAt(c.Settings().GetStore())
+			h.store = h.storeAt(c.Reader().Settings().GetStore())
 		}
 		h.group.opened = h.group.opened || state.Phase() == chainstate.Open
 		h.opened = !slices.ContainsFunc(h.groups, func(g *group) bool { return !g.opened })
@@ -105,7 +105,7 @@ func (h *host) inspectChain() {
 
 // inspectFloor checks the floor below which no orphan is swept, since the last count of orphans takes the shard's word for it.
 func (h *host) inspectFloor(before chainstate.State) {
-	floor, next := h.chain.GetEpoch().GetSparedBelow(), h.shard.Catalog().LastCounter()+1
+	floor, next := h.chain.GetEpoch().GetSparedBelow(), h.shard.Catalog().Reader().LastCounter()+1
 	if floor > before.GetEpoch().GetSparedBelow() && floor > next {
 		h.fail("%v spares the uploads below %d, and its next token is only %d", h, floor, next)
 	}
@@ -113,8 +113,8 @@ func (h *host) inspectFloor(before chainstate.State) {
 
 // noteAdoption follows the swap of a replica's state for a store's. Each replica comes to it in its own time.
 func (h *host) noteAdoption() {
-	if g := h.group; h.status.Applied > g.adoptedThrough && h.leads() && h.shard.Catalog().Incarnation() != g.adoptedAs {
-		g.adoptedAs = h.shard.Catalog().Incarnation()
+	if g := h.group; h.status.Applied > g.adoptedThrough && h.leads() && h.shard.Catalog().Reader().Incarnation() != g.adoptedAs {
+		g.adoptedAs = h.shard.Catalog().Reader().Incarnation()
 		g.adoptedThrough, g.epoch, h.adoptedAt = h.status.Applied, 0, h.now
 		h.loans = slices.DeleteFunc(h.loans, func(l loan) bool { return l.shard == g.id })
 	}
@@ -124,7 +124,7 @@ func (h *host) noteAdoption() {
 func (h *host) inspectRoom() {
 	switch g := h.group; {
 	case h != h.leaderOf(g):
-	case h.shard.Catalog().Chain().GetFull():
+	case h.shard.Catalog().Reader().Chain().GetFull():
 		if !h.wasFull {
 			h.fail("%v takes its store for full, which none has been", h)
 		}
@@ -139,9 +139,9 @@ func (h *host) inspectRoom() {
 func (h *host) inspectClosure() {
 	switch g := h.group; {
 	case h != h.leaderOf(g):
-	case !h.shard.Catalog().Chain().MayWrite():
+	case !h.shard.Catalog().Reader().Chain().MayWrite():
 		if !h.plan.overrides && h.plan.disasters == nil {
-			h.fail("%v takes no writes: %v", h, h.shard.Catalog().Chain())
+			h.fail("%v takes no writes: %v", h, h.shard.Catalog().Reader().Chain())
 		}
 		g.closedAt, g.closedSince = h.now, cmp.Or(g.closedSince, h.now)
 	case g.closedSince != 0:
@@ -183,7 +183,7 @@ func (u *universe) noteCut(path string, state uint64) {
 func (u *universe) checkReplay(l *link) {
 	if want, seen := u.cuts[l.path()]; seen {
 		u.reach("checked: replays equal to a replica")
-		if xxhash.Sum64(u.worlds[0].bytesOf(l.state.Freeze())) != want {
+		if xxhash.Sum64(u.worlds[0].bytesOf(l.state.Storage().Freeze())) != want {
 			u.fail("Catalog: %v replays to another state than the replicas had", l)
 		}
 	}
@@ -196,9 +196,9 @@ func (w *world) unshipped(leader *host) string {
 	switch {
 	case status.GetPhase() != chainstate.Open || status.GetStoreFull() || status.GetUnsettledMs() > 0 || head == nil:
 		return fmt.Sprintf("%v has not settled its chain: %v", leader, status)
-	case leader.shard.Catalog().Recovery().GetLeft() != nil && !leader.rightlyWarnsOfFork():
+	case leader.shard.Catalog().Reader().Recovery().GetLeft() != nil && !leader.rightlyWarnsOfFork():
 		return fmt.Sprintf("%v has left no note in its old store", leader)
-	case !maps.Equal(w.stateAt(head).live, liveFiles(leader.shard.Catalog())):
+	case !maps.Equal(w.stateAt(head).live, liveFiles(leader.shard.Catalog().Reader())):
 		return fmt.Sprintf("%v has other files than the head, %v", leader, head)
 	}
 	links := 0

@@ -214,7 +214,7 @@ func TestRollingBackEveryDiskIsNoticed(t *testing.T) {
 func (w *world) skipFirstLooks() {
 	for _, g := range w.groups {
 		for _, h := range w.hostsOf(g) {
-			h.shard.Catalog().NoteLook(h.shard.Catalog().UnprovenEpoch())
+			h.shard.Catalog().Reader().NoteLook(h.shard.Catalog().Reader().UnprovenEpoch())
 		}
 	}
 	w.after(ms, w.skipFirstLooks)

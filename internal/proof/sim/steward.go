@@ -31,7 +31,7 @@ func (s *steward) rest() {
 		case s.task.underWay():
 		case s.settingsNeedTending():
 			s.task = s.operate("copying the settings", s.copySettings)
-		case s.peek(spec) == nil || s.peek(spec).RefuseWrite() != nil:
+		case s.peek(spec) == nil || s.peek(spec).Reader().RefuseWrite() != nil:
 		case s.untended() != nil:
 			s.tend(s.untended())
 		case !s.weather.healed && s.oneIn(15):
@@ -47,7 +47,7 @@ func (s *steward) settingsNeedTending() bool {
 	first := s.leaderOf(s.groups[catalog.ClusterShard])
 	return first != nil && !s.world.task.underWay() && s.oneIn(2) && slices.ContainsFunc(s.groups, func(g *group) bool {
 		h := s.leaderOf(g)
-		return h != nil && (h.shard.Catalog().Fenced() || h.shard.Catalog().NeedsCopy(first.shard.Catalog().Cluster()) || first.shard.Catalog().NeedsCopy(h.shard.Catalog().Cluster()))
+		return h != nil && (h.shard.Catalog().Reader().Fenced() || h.shard.Catalog().Reader().NeedsCopy(first.shard.Catalog().Reader().Cluster()) || first.shard.Catalog().Reader().NeedsCopy(h.shard.Catalog().Reader().Cluster()))
 	})
 }
 
@@ -73,7 +73,7 @@ func (w *world) untended() *tampv1.TableSpec {
 		if c == nil {
 			continue
 		}
-		if t := c.Table(spec.GetName()); t == nil || t.Info().GetDeletingPaused() || w.weather.healed && w.lacksFileOf(spec) {
+		if t := c.Reader().Table(spec.GetName()); t == nil || t.Info().GetDeletingPaused() || w.weather.healed && w.lacksFileOf(spec) {
 			return spec
 		}
 	}
@@ -99,7 +99,7 @@ func (s *steward) log(name string, spec *tampv1.TableSpec, cmd *wire.Command) {
 }
 
 func (s *steward) tend(spec *tampv1.TableSpec) {
-	switch t := s.peek(spec).Table(spec.GetName()); {
+	switch t := s.peek(spec).Reader().Table(spec.GetName()); {
 	case t == nil && s.weather.operating > 0:
 	case t == nil:
 		s.log("making", spec, &wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: spec, DroppedId: new(uint64)}}})
@@ -112,7 +112,7 @@ func (s *steward) tend(spec *tampv1.TableSpec) {
 }
 
 func (s *steward) drop(spec *tampv1.TableSpec) {
-	if t := s.peek(spec).Table(spec.GetName()); t != nil {
+	if t := s.peek(spec).Reader().Table(spec.GetName()); t != nil {
 		s.reach("table dropped among disasters")
 		s.givenUp[t.Info().GetId()] = s.givenUp[t.Info().GetId()] || !s.isClone()
 		s.log("dropping", spec, &wire.Command{Op: &wire.Command_DropTable{DropTable: &tampv1.DropTableRequest{Table: spec.GetName(), Id: t.Info().GetId()}}})
@@ -123,7 +123,7 @@ func (s *steward) drop(spec *tampv1.TableSpec) {
 func (s *steward) revoke(ctx context.Context, a agent) error {
 	var usable []string
 	if h := s.leaderOf(s.groups[catalog.CredentialShard]); h != nil {
-		usable = usableCredentials(h.shard.Catalog())
+		usable = usableCredentials(h.shard.Catalog().Reader())
 	}
 	if len(usable) < 2 {
 		name := fmt.Sprintf("c%x", s.Uint32())
@@ -145,7 +145,7 @@ func (s *steward) revoke(ctx context.Context, a agent) error {
 }
 
 // usableCredentials names those that are not revoked. A suspended one counts, since an operator may resume it.
-func usableCredentials(c *catalog.Catalog) (names []string) {
+func usableCredentials(c *catalog.Reader) (names []string) {
 	for _, credential := range c.Credentials().GetCredentials() {
 		if !credential.GetRevoked() {
 			names = append(names, credential.GetName())

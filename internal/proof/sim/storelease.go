@@ -97,7 +97,7 @@ func (w *world) hinderedFor(since time.Duration) time.Duration {
 // has gone, and a look is repeated within a sixth. So looks must have been hindered for a third of its length, or the replica must have stood still.
 func (h *host) demandCauseOfLapse() {
 	c := h.shard.Catalog()
-	length := c.StoreLeaseLength() / time.Duration(h.plan.choreSpeed)
+	length := c.Reader().StoreLeaseLength() / time.Duration(h.plan.choreSpeed)
 	since := h.now - length
 	if max(h.electedAt, h.group.lastOutageAt, h.stoodStillAt, h.wrongStoreAt) >= since || h.group.outageSince != 0 || h.net.storms > 0 {
 		return
@@ -117,7 +117,7 @@ func (h *host) inspectStoreLease() {
 	if h.inspectedAt, h.leased = h.now, false; h != h.leaderOf(g) {
 		return
 	}
-	chain := h.shard.Catalog().Chain()
+	chain := h.shard.Catalog().Reader().Chain()
 	if h.store.loss != nil || chain.AwaitsPredecessor() || chain.SuspectsStore() || chain.Phase() != chainstate.Open {
 		h.looksHinderedAt, h.wrongStoreAt = max(h.looksHinderedAt, h.now), h.now
 	}
@@ -125,7 +125,7 @@ func (h *host) inspectStoreLease() {
 	ownsStore := h.plan.disasters == nil || len(h.worlds) == 1 && len(h.stores) == 1 && !h.store.anyRolledBack()
 	switch h.leased = !h.shard.LacksStoreLease(); {
 	case !h.leased:
-		if had && ownsStore && h.shard.Catalog().Chain().GetSettledName() != "" {
+		if had && ownsStore && h.shard.Catalog().Reader().Chain().GetSettledName() != "" {
 			h.demandCauseOfLapse()
 		}
 		g.unleasedSince = cmp.Or(g.unleasedSince, h.now)
@@ -151,12 +151,12 @@ type succession struct {
 func (h *host) noteSuccession(before chainstate.State) {
 	c := h.shard.Catalog()
 	if before.GetStage() != chainstate.Arriving || h.chain.GetStage() != chainstate.Open || before.IsSettled(before.GetEpoch().GetLink()) ||
-		c.Recovery().GetTakenEpoch() != h.chain.GetEpoch().GetNumber() || c.Level() < wire.Level5 || chainstate.LeaseMs(c.Settings()) == 0 {
+		c.Reader().Recovery().GetTakenEpoch() != h.chain.GetEpoch().GetNumber() || c.Reader().Level() < wire.Level5 || chainstate.LeaseMs(c.Reader().Settings()) == 0 {
 		return
 	}
 	l := h.links[h.chainFolder(h.group.id)+h.chain.GetSettledName()]
 	if l != nil && !slices.ContainsFunc(h.successions, func(s *succession) bool { return s.link == l }) {
-		h.successions = append(h.successions, &succession{in: h.storeAt(c.ChainStore()), link: l})
+		h.successions = append(h.successions, &succession{in: h.storeAt(c.Reader().ChainStore()), link: l})
 	}
 }
 
@@ -177,8 +177,8 @@ func (h *host) noteAnswer(what string) {
 	c := h.shard.Catalog()
 	for _, s := range h.successions {
 		switch {
-		case s.link.shard != h.group.id || h.isClone() || s.in != h.storeAt(c.ChainStore()):
-		case c.Chain().Owns(s.link.name):
+		case s.link.shard != h.group.id || h.isClone() || s.in != h.storeAt(c.Reader().ChainStore()):
+		case c.Reader().Chain().Owns(s.link.name):
 			s.answeredAt = cmp.Or(s.answeredAt, h.now)
 			h.reach("checked: answers of a successor")
 		case s.answeredAt != 0 && s.in.rolledBackAt < s.link.putAt && len(h.stores) == 1 && h.reached["an object of a chain rots"] == 0:

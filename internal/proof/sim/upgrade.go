@@ -172,7 +172,7 @@ func (u *upgrader) demandNewRelease(because string) {
 
 // inspectLevel follows each apply.
 func (h *host) inspectLevel() {
-	if h.upgrader != nil && h.shard.Catalog().Level() > wire.ReleaseLevel {
+	if h.upgrader != nil && h.shard.Catalog().Reader().Level() > wire.ReleaseLevel {
 		h.upgrader.demandNewRelease(fmt.Sprint(h, " is at the new level"))
 	}
 }
@@ -185,7 +185,7 @@ func (w *world) awaitUpgrade() {
 	w.await(resumeWithin, func() string {
 		for _, g := range w.groups {
 			for _, h := range w.hostsOf(g) {
-				if h.shard.Catalog().Level() != wire.Level {
+				if h.shard.Catalog().Reader().Level() != wire.Level {
 					return fmt.Sprint(h, " is at the old level")
 				}
 			}

@@ -15,6 +15,8 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // A request may name thousands of files, so the log has only its start.
@@ -24,21 +26,26 @@ const (
 	maxLoggedBytes = 4 << 10
 )
 
-// A change is one call's record in the node's log. It is written before the call runs, so that a crash
-// leaves no change without one, and again with the outcome. A nil change records nothing.
-type change struct {
+// A Change is one call's record in the node's log. It is written before the call runs, so that a crash
+// leaves no change without one, and again with the outcome. A nil Change records nothing.
+type Change struct {
 	log   slog.Handler
+	by    string // Only for a replacement.
 	asked atomic.Bool
 }
 
-func (k *Keyring) changeOf(ctx context.Context, method string) *change {
+func (k *Keyring) changeOf(ctx context.Context, method string) *Change {
 	if !methodRules[method].isLogged() {
 		return nil
 	}
-	return &change{log: k.log.With("change", k.changes.Add(1), "call", path.Base(method), "from", sourceOf(ctx)).Handler()}
+	return k.newChange(ctx, method)
 }
 
-func (c *change) ask(caller Caller, request any) {
+func (k *Keyring) newChange(ctx context.Context, method string) *Change {
+	return &Change{log: k.log.With("change", k.changes.Add(1), "call", path.Base(method), "from", sourceOf(ctx)).Handler()}
+}
+
+func (c *Change) ask(caller Caller, request any) {
 	message, ok := request.(proto.Message)
 	if c == nil || !ok {
 		return
@@ -51,7 +58,7 @@ func (c *change) ask(caller Caller, request any) {
 }
 
 // answer leaves out callers with no valid credential, who could otherwise fill the log.
-func (c *change) answer(caller Caller, err error) {
+func (c *Change) answer(caller Caller, err error) {
 	switch st := status.Convert(err); {
 	case c == nil:
 	case st.Code() == codes.PermissionDenied:
@@ -61,8 +68,43 @@ func (c *change) answer(caller Caller, err error) {
 	}
 }
 
+type keyringKey struct{}
+
+// RecordReplacement logs a commit that replaces cells, or a lost file by other rows, whichever call carries it. It returns nil if the node is not secured.
+func RecordReplacement(ctx context.Context, commit *tampv1.CommitRequest, table func() string) *Change {
+	k, secured := ctx.Value(keyringKey{}).(*Keyring)
+	if !secured {
+		return nil
+	}
+	var rows uint64
+	for _, run := range commit.Runs {
+		for _, f := range run.GetFiles() {
+			rows += f.GetRows()
+		}
+	}
+	call, request := "ReplaceCells", commit.Replace.ProtoReflect()
+	if commit.Replace == nil {
+		call, request = "RebuildInexactly", (&tampv1.CommitRequest{Replaces: commit.Replaces}).ProtoReflect()
+	}
+	c := k.newChange(ctx, call)
+	c.by = CallerOf(ctx).Name
+	c.write("change asked", "credential", c.by, "table", table(), "new_rows", rows, "request", string(appendMessage(nil, request)))
+	return c
+}
+
+// Answered logs the verdict or the refusal of a replacement. With neither, its outcome is unknown, and nothing is logged.
+func (c *Change) Answered(verdict *tampv1.Verdict, refusal *tampv1.Refusal) {
+	switch {
+	case c == nil:
+	case refusal != nil:
+		c.write("change answered", "credential", c.by, "outcome", refusal.Code.String(), "reason", refusal.Reason)
+	case verdict != nil:
+		c.write("change answered", "credential", c.by, "outcome", verdict.Kind.String(), "reason", verdict.Reason, "version", verdict.Version)
+	}
+}
+
 // write goes straight to the handler, so that no --log-level hides the record.
-func (c *change) write(message string, args ...any) {
+func (c *Change) write(message string, args ...any) {
 	record := slog.NewRecord(time.Now(), slog.LevelInfo, message, 0)
 	record.Add(args...)
 	_ = c.log.Handle(context.Background(), record)

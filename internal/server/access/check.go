@@ -85,7 +85,7 @@ func (k *Keyring) checkStream(service any, stream grpc.ServerStream, info *grpc.
 		return err
 	}
 	defer leave()
-	caller = CallerOf(ctx)
+	ctx, caller = context.WithValue(ctx, keyringKey{}, k), CallerOf(ctx)
 	// Only returning ends a stream whose handler is blocked on the client, so the handler gets its own goroutine.
 	done := make(chan error, 1)
 	go func() { done <- handler(service, admittedStream{stream, ctx, caller, change, k.secrets}) }()
@@ -121,7 +121,7 @@ type admittedStream struct {
 	grpc.ServerStream
 	ctx     context.Context
 	caller  Caller
-	change  *change
+	change  *Change
 	secrets *Secrets
 }
 

@@ -77,6 +77,7 @@ var methodRules = map[string]rule{
 	tampv1.Tamp_FindUnknown_FullMethodName:         readers,
 	tampv1.Tamp_Status_FullMethodName:              everyone | inOutage,
 	tampv1.Tamp_Overview_FullMethodName:            readers | inOutage,
+	tampv1.Tamp_Top_FullMethodName:                 readers | inOutage,
 	tampv1.Tamp_CreateTable_FullMethodName:         admins,
 	tampv1.Tamp_AlterTable_FullMethodName:          writers | changes, // The handler lets them only declare columns.
 	tampv1.Tamp_PruneFiles_FullMethodName:          readers,
@@ -128,6 +129,10 @@ var pageRules = map[string]rule{
 func ruleOfCall(call *tampv1.Call) rule {
 	switch call.GetRequest().(type) {
 	case *tampv1.Call_Commit:
+		// Such a rebuild gives up rows as the removal of a file does, and may undo a deletion.
+		if call.GetCommit().GetRebuild() == tampv1.Rebuild_REBUILD_INEXACT {
+			return admins
+		}
 		return mayCommit
 	case *tampv1.Call_Poll, *tampv1.Call_Decline:
 		return mayPoll

@@ -14,7 +14,7 @@ import (
 // Who may call what is said by method, by a session's kind of call, and by what a limited credential may send.
 func TestTheListsOfWhoMayCallAgree(t *testing.T) {
 	// Roles below admin may make these, but not with a limit. docs/security.md says so.
-	needNoLimit := []protoreflect.Name{"FindUnknownRequest", "ListHeldBackupsRequest", "TakeBlockRequest"}
+	needNoLimit := []protoreflect.Name{"ListHeldBackupsRequest", "TakeBlockRequest"}
 	team := Caller{Tables: "ours/"}
 	checkLimit := func(of protoreflect.MessageDescriptor, r rule) {
 		kind, err := protoregistry.GlobalTypes.FindMessageByName(of.FullName())

@@ -37,6 +37,8 @@ func (c *Caller) confine(request any) *tampv1.Refusal {
 		*tampv1.DeleteRowsRequest, *tampv1.ListDeletionsRequest, *tampv1.CancelDeletionRequest,
 		*tampv1.AlterTableRequest, *tampv1.DropTableRequest, *tampv1.CancelJobRequest, *tampv1.SubmitJobRequest:
 		return c.refuseTable(r.(interface{ GetTable() string }).GetTable())
+	case *tampv1.FindUnknownRequest:
+		return nil // It has only a table's id, so its handler checks the name.
 	case *tampv1.ListFilesRequest:
 		if r.Backup != "" || r.At != "" {
 			return c.refuseScope("reading a backup or a past time needs one that has no such limit")
@@ -56,6 +58,8 @@ func (c *Caller) confine(request any) *tampv1.Refusal {
 		}
 		return c.narrow(&r.Prefix)
 	case *tampv1.ListTablesRequest:
+		return c.narrow(&r.Prefix)
+	case *tampv1.TopRequest:
 		return c.narrow(&r.Prefix)
 	case *tampv1.ListOffsetsRequest:
 		return c.narrow(&r.Prefix)
@@ -114,6 +118,11 @@ func (c *Caller) refuseTable(table string) *tampv1.Refusal {
 		return nil
 	}
 	return c.refuseScope(fmt.Sprintf("%.80q does not", table))
+}
+
+// RefusalOfOtherTable is for a handler that has looked up a table by its id, and found none within the caller's limit.
+func (c *Caller) RefusalOfOtherTable(id uint64) *tampv1.Refusal {
+	return c.refuseScope(fmt.Sprintf("none of those has the id %d", id))
 }
 
 func (c *Caller) refuseScope(why string) *tampv1.Refusal {

@@ -157,14 +157,14 @@ func (s *Service) judgeImportIn(ctx context.Context, req *tampv1.ImportRequest, 
 		local: func(uint32) error {
 			var outcome *wire.Outcome
 			var uncompared *table.Image
-			cmd, judge := &wire.Command{Op: &wire.Command_Import{Import: req}}, func(c *catalog.Catalog) {
+			cmd, judge := &wire.Command{Op: &wire.Command_Import{Import: req}}, func(c *catalog.Reader) {
 				if outcome = c.JudgeImport(req); outcome.GetTable().GetImportedRuns() > 0 && len(req.Runs) > 0 && req.Name == "" && req.CheckedRuns == nil {
 					uncompared = c.Table(req.Table).Image()
 				}
 			}
 			if shard != home {
 				cmd.Op = &wire.Command_ReservePaths{ReservePaths: catalog.Reservation(req)}
-				judge = func(c *catalog.Catalog) { outcome = c.JudgeOwnPaths(cmd.GetReservePaths()) }
+				judge = func(c *catalog.Reader) { outcome = c.JudgeOwnPaths(cmd.GetReservePaths()) }
 			}
 			err := s.readWhenReady(ctx, shard, cmd, judge)
 			if refusal := outcome.GetRefusal(); refusal != nil {
@@ -182,10 +182,10 @@ func (s *Service) judgeImportIn(ctx context.Context, req *tampv1.ImportRequest, 
 }
 
 // readWhenReady is readShard once all that a command needs is in memory, so that the shard's loop waits for no read.
-func (s *Service) readWhenReady(ctx context.Context, shard uint32, cmd *wire.Command, f func(*catalog.Catalog)) error {
+func (s *Service) readWhenReady(ctx context.Context, shard uint32, cmd *wire.Command, f func(*catalog.Reader)) error {
 	const longestRest = 50 * time.Millisecond
 	for rest, ready := time.Millisecond, false; ; rest = min(2*rest, longestRest) {
-		err := s.readShard(ctx, shard, func(c *catalog.Catalog) {
+		err := s.readShard(ctx, shard, func(c *catalog.Reader) {
 			if ready = c.ReadyFor(cmd.Step()); ready {
 				f(c)
 			}
@@ -226,7 +226,7 @@ func (s *Service) sendUnneeded(ctx context.Context, shard uint32, name string, s
 	for seen := tablesPerVisit; seen == tablesPerVisit; {
 		var lists []iter.Seq[*tampv1.Unneeded]
 		seen = 0
-		err := s.withTables(ctx, shard, func(c *catalog.Catalog) {
+		err := s.withTables(ctx, shard, func(c *catalog.Reader) {
 			for t := range c.WithUnneeded(catalog.TableID(after)) {
 				if name == "" || name == t.Spec().GetName() {
 					lists = append(lists, c.Releasable(t, partBytes))

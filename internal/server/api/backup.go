@@ -82,7 +82,7 @@ func (s *Service) ListHeldBackups(ctx context.Context, req *tampv1.ListHeldBacku
 		local: func(shard uint32) error {
 			var chain uint64
 			var register *wire.Backups
-			err := s.withTables(ctx, shard, func(c *catalog.Catalog) { chain, register = backup.ChainOf(genesis, c), c.Backups() })
+			err := s.withTables(ctx, shard, func(c *catalog.Reader) { chain, register = backup.ChainOf(genesis, c), c.Backups() })
 			held = backup.Held(chain, register)
 			return err
 		},

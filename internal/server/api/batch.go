@@ -41,6 +41,12 @@ func (s *Service) Batch(ctx context.Context, req *tampv1.BatchRequest) (*tampv1.
 	answers := make([]*tampv1.Answer, len(req.Calls))
 	var packer rules.Packer
 	var leases, others, lost []door.Call
+	changes := map[int]*access.Change{}
+	defer func() {
+		for i, change := range changes {
+			change.Answered(answers[i].GetVerdict(), answers[i].GetRefusal())
+		}
+	}()
 	for i, c := range req.Calls {
 		if c.GetPoll() != nil || c.GetDecline() != nil {
 			return nil, badRequest(errors.New("a batch takes no polls, which would hold up its other answers; use a session"))
@@ -59,6 +65,9 @@ func (s *Service) Batch(ctx context.Context, req *tampv1.BatchRequest) (*tampv1.
 			leases = append(leases, call)
 		default:
 			others = append(others, call)
+			if change := s.recordReplacement(ctx, c); change != nil {
+				changes[i] = change
+			}
 		}
 	}
 	if len(lost) > 0 && (!req.Partial || len(lost) == len(req.Calls)) {
@@ -137,7 +146,7 @@ func cutReason(answer *tampv1.Answer) {
 	}
 }
 
-// checkCall routes one of a session's or a batch's calls, unless it is malformed or not the caller's to make.
+// checkCall routes a call, by itself or from a session or a batch, unless it is malformed or not the caller's to make.
 func (s *Service) checkCall(caller *access.Caller, c *tampv1.Call, shards uint32, packer *rules.Packer) (door.Call, *tampv1.Refusal) {
 	if denial := caller.Refusal(c); denial != nil {
 		return door.Call{}, denial

@@ -269,7 +269,7 @@ func (s *Service) credentialsOf(ctx context.Context, id uint32, req *tampv1.List
 
 // ownCredentials returns nil if this node has no replica, or cannot confirm it.
 func (s *Service) ownCredentials(ctx context.Context, id uint32, req *tampv1.ListCredentialsRequest) (list *tampv1.CredentialList) {
-	_ = s.node.Read(ctx, id, func(c *catalog.Catalog) {
+	_ = s.node.Read(ctx, id, func(c *catalog.Reader) {
 		if s.awaitsRevocations(c) {
 			return
 		}
@@ -280,7 +280,7 @@ func (s *Service) ownCredentials(ctx context.Context, id uint32, req *tampv1.Lis
 	return list
 }
 
-func credentialsIn(c *catalog.Catalog) *tampv1.CredentialList {
+func credentialsIn(c *catalog.Reader) *tampv1.CredentialList {
 	list := c.Credentials()
 	return &tampv1.CredentialList{
 		Credentials: list.GetCredentials(), Stamp: list.GetStamp(), Incarnation: c.Incarnation(), EndedIncarnations: c.EndedIncarnations(),
@@ -291,7 +291,7 @@ func credentialsIn(c *catalog.Catalog) *tampv1.CredentialList {
 // LocalCredentials returns the list in this node's replica of shard 0, which may be behind, or nil.
 func (s *Service) LocalCredentials(ctx context.Context) (list *tampv1.CredentialList) {
 	// Without a replica, or before it has loaded, there is no list.
-	_ = s.node.Inspect(ctx, catalog.CredentialShard, func(c *catalog.Catalog) {
+	_ = s.node.Inspect(ctx, catalog.CredentialShard, func(c *catalog.Reader) {
 		if !s.awaitsRevocations(c) {
 			list = credentialsIn(c)
 		}
@@ -301,6 +301,6 @@ func (s *Service) LocalCredentials(ctx context.Context) (list *tampv1.Credential
 
 // awaitsRevocations reports whether a shard has kept its backup's credentials, and has yet to read from the store
 // which of them were revoked after that backup. Until it has, it vouches for none, and their holders are told to retry.
-func (s *Service) awaitsRevocations(c *catalog.Catalog) bool {
+func (s *Service) awaitsRevocations(c *catalog.Reader) bool {
 	return s.node.Genesis().GetKeepCredentials() && (c.Chain().Phase() == chainstate.AwaitingTakeover || c.Inheritance().GetForgetful())
 }

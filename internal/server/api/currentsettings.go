@@ -29,7 +29,7 @@ func (s *Service) readSettings(ctx context.Context, unproven bool) (*tampv1.Sett
 		method: tampv1.Tamp_Status_FullMethodName, request: &tampv1.StatusRequest{CurrentSettings: true, UnprovenSettings: unproven},
 		local: func(shard uint32) error {
 			var refusal *wire.Outcome
-			err := s.readShard(ctx, shard, func(c *catalog.Catalog) {
+			err := s.readShard(ctx, shard, func(c *catalog.Reader) {
 				if settings, refusal = c.Settings(), c.RefuseSettings(); refusal == nil && !unproven {
 					refusal = c.RefuseBeforeFirstLook()
 				}

@@ -73,7 +73,7 @@ func (s *Service) ownDeletions(ctx context.Context, req *tampv1.ListDeletionsReq
 	err = read[tampv1.DeletionList]{
 		method: tampv1.Tamp_ListDeletions_FullMethodName, request: req,
 		local: func(shard uint32) error {
-			describe := func(c *catalog.Catalog, t *catalog.Table) {
+			describe := func(c *catalog.Reader, t *catalog.Table) {
 				list = c.ListDeletions(t, time.Now().UnixMilli())
 				if c.Level() >= wire.Level4 {
 					if list.Copies = []*tampv1.TableCopy{c.Remains(t.ID(), 0)}; t.Dropped() {
@@ -84,7 +84,7 @@ func (s *Service) ownDeletions(ctx context.Context, req *tampv1.ListDeletionsReq
 			if req.Id == 0 {
 				return s.withTable(ctx, shard, req.Table, describe)
 			}
-			err := s.withTables(ctx, shard, func(c *catalog.Catalog) {
+			err := s.withTables(ctx, shard, func(c *catalog.Reader) {
 				if t := c.TableByID(catalog.TableID(req.Id)); t != nil && t.Spec().GetName() == req.Table {
 					describe(c, t)
 				}
@@ -108,7 +108,7 @@ func (s *Service) askAboutCopies(ctx context.Context, req *tampv1.ListDeletionsR
 	r := read[tampv1.DeletionList]{
 		method: tampv1.Tamp_ListDeletions_FullMethodName, request: req,
 		local: func(shard uint32) error {
-			return s.withTables(ctx, shard, func(c *catalog.Catalog) {
+			return s.withTables(ctx, shard, func(c *catalog.Reader) {
 				if req.Copies {
 					all.Copies = append(all.Copies, c.Copies()...)
 				} else {

@@ -6,19 +6,15 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
-	"unicode/utf8"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/pager"
-	"github.com/quarrystone/tamp/internal/core/predicate"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/core/view/rewrite"
 	"github.com/quarrystone/tamp/internal/wire"
+	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -84,7 +80,7 @@ func (s *Service) forecastDeletion(ctx context.Context, req *tampv1.DeleteRowsRe
 		local: func(shard uint32) (err error) {
 			defer pager.Catch(&err)
 			var image *table.Image
-			if err := s.withTable(ctx, shard, req.Table, func(_ *catalog.Catalog, t *catalog.Table) { image = t.Image() }); err != nil {
+			if err := s.withTable(ctx, shard, req.Table, func(_ *catalog.Reader, t *catalog.Table) { image = t.Image() }); err != nil {
 				return err
 			}
 			checked, err := deletionOf(req, image.Spec())
@@ -129,7 +125,7 @@ func deletionOf(req *tampv1.DeleteRowsRequest, spec *tampv1.TableSpec) (*wire.De
 	return &wire.DeleteRows{
 		Table: req.Id, LastDeletion: req.LastDeletion, Filter: filter, Columns: catalog.HashOfColumns(spec),
 		Deletion: &tampv1.Deletion{
-			Request: req.Request, Cells: cmp.Or(req.Cells, &tampv1.Cells{}), Description: describeDeletion(req.Where, keys), RequestedUnixMs: time.Now().UnixMilli(),
+			Request: req.Request, Cells: cmp.Or(req.Cells, &tampv1.Cells{}), Description: words.DescribeDeletion(req.Where, keys), RequestedUnixMs: time.Now().UnixMilli(),
 		},
 	}, nil
 }
@@ -155,40 +151,6 @@ func checkKeys(spec *tampv1.TableSpec, keys ...[]byte) error {
 		}
 	}
 	return nil
-}
-
-// describeDeletion ends a text that leaves anything out with a hash of it all, since a salvage knows a repeat by its description.
-func describeDeletion(where *tampv1.Predicate, keys []*tampv1.KeyRange) string {
-	const shownKeyBytes = 64
-	var parts, ranges []string
-	if where != nil {
-		parts = append(parts, predicate.Format(where))
-	}
-	for _, r := range keys[:min(len(keys), rules.MaxDescriptionBytes)] {
-		switch {
-		case r.MaxKey == nil:
-			ranges = append(ranges, fmt.Sprintf("from %.64q", r.MinKey))
-		case string(r.MinKey) == string(r.MaxKey):
-			ranges = append(ranges, fmt.Sprintf("%.200q", r.MinKey))
-		default:
-			ranges = append(ranges, fmt.Sprintf("%.64q to %.64q", r.MinKey, r.MaxKey))
-		}
-	}
-	if len(ranges) > 0 {
-		parts = append(parts, "keys "+strings.Join(ranges, ", "))
-	}
-	text := strings.Join(parts, "; ")
-	whole, isCut := xxhash.New(), len(text) > rules.MaxDescriptionBytes || !utf8.ValidString(text)
-	_, _ = whole.WriteString(text)
-	for _, r := range keys {
-		fmt.Fprintf(whole, " %x %x %t", r.MinKey, r.MaxKey, r.MaxKey == nil)
-		isCut = isCut || max(len(r.MinKey), len(r.MaxKey)) > shownKeyBytes && string(r.MinKey) != string(r.MaxKey)
-	}
-	if isCut {
-		end := fmt.Sprintf("... #%016x", whole.Sum64())
-		text = text[:min(len(text), rules.MaxDescriptionBytes-len(end))] + end
-	}
-	return strings.ToValidUTF8(text, "")
 }
 
 // CancelDeletion implements tampv1.TampServer.

@@ -35,7 +35,7 @@ func TestBelowLevel4ALongerAgeEndsTheFoldsThatHaveBegun(t *testing.T) {
 	want := func(age int64, folds int) {
 		t.Helper()
 		var got int
-		r.check(r.service.withTable(ctx, 0, "t", func(c *catalog.Catalog, now *catalog.Table) { got, table = len(c.Merges()), now.Info() }))
+		r.check(r.service.withTable(ctx, 0, "t", func(c *catalog.Reader, now *catalog.Table) { got, table = len(c.Merges()), now.Info() }))
 		if rule := table.Spec.Downsampling; got != folds || rule.AgeSeconds != age {
 			t.Fatalf("there are %d folds under %v, want %d and an age of %d", got, rule, folds, age)
 		}

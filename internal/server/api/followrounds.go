@@ -131,7 +131,7 @@ func (s *Service) readRound(ctx context.Context, shard uint32, r *round) error {
 		var refusal *wire.Outcome
 		var fault error
 		r.began = time.Now()
-		err := s.readLeased(ctx, shard, func(c *catalog.Catalog) {
+		err := s.readLeased(ctx, shard, func(c *catalog.Reader) {
 			if refusal = cmp.Or(c.RefuseRead(), c.RefuseIfStale()); refusal == nil {
 				fault = r.fill(c)
 			}
@@ -151,7 +151,7 @@ func (s *Service) readRound(ctx context.Context, shard uint32, r *round) error {
 }
 
 // fill runs in the shard's turn, so it only takes images.
-func (r *round) fill(c *catalog.Catalog) error {
+func (r *round) fill(c *catalog.Reader) error {
 	if !c.MayPromiseDelay() {
 		return errNoPromise
 	}
@@ -173,7 +173,7 @@ func (r *round) fill(c *catalog.Catalog) error {
 
 // A changeFinder makes the pages of all the queries that have one cursor.
 type changeFinder struct {
-	catalog *catalog.Catalog
+	catalog *catalog.Reader
 	changed []*catalog.ChangedTable
 	known   bool
 	made    map[changeKey]*tableChange

@@ -50,7 +50,7 @@ func (s *Service) ListFiles(req *tampv1.ListFilesRequest, stream tampv1.Tamp_Lis
 				update, settings, err = s.awaitUpdate(ctx, shard, req, stream)
 				head.DeleteDelayMs, head.Store = settings.GetDeleteDelayMs(), settings.GetStore()
 			} else {
-				err = s.withListed(ctx, shard, req, func(_ *catalog.Catalog, t *catalog.Table) { update.Image = t.ImageFor(req) })
+				err = s.withListed(ctx, shard, req, func(_ *catalog.Reader, t *catalog.Table) { update.Image = t.ImageFor(req) })
 			}
 			if err != nil {
 				return err
@@ -61,9 +61,9 @@ func (s *Service) ListFiles(req *tampv1.ListFilesRequest, stream tampv1.Tamp_Lis
 }
 
 // withListed is withTable for a listing, which may ask for the producers' sequences.
-func (s *Service) withListed(ctx context.Context, shard uint32, req *tampv1.ListFilesRequest, f func(*catalog.Catalog, *catalog.Table)) error {
+func (s *Service) withListed(ctx context.Context, shard uint32, req *tampv1.ListFilesRequest, f func(*catalog.Reader, *catalog.Table)) error {
 	var doubt error
-	err := s.withTable(ctx, shard, req.Table, func(c *catalog.Catalog, t *catalog.Table) {
+	err := s.withTable(ctx, shard, req.Table, func(c *catalog.Reader, t *catalog.Table) {
 		if req.Sequences && !c.MayTellSequences() {
 			doubt = errSequencesInDoubt
 		} else {
@@ -92,7 +92,7 @@ func (s *Service) awaitUpdate(ctx context.Context, shard uint32, req *tampv1.Lis
 	end := time.Now().Add(time.Duration(req.WaitMs) * time.Millisecond)
 	for {
 		changed, mayPromise := make(changeSignal), false
-		err := s.withListed(ctx, shard, req, func(c *catalog.Catalog, t *catalog.Table) {
+		err := s.withListed(ctx, shard, req, func(c *catalog.Reader, t *catalog.Table) {
 			if mayPromise = c.MayPromiseDelay(); !mayPromise {
 				return
 			}

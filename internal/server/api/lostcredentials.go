@@ -44,7 +44,7 @@ func (s *Service) EndLostCredentials(ctx context.Context) {
 		var incarnation uint32
 		var stamp uint64
 		if !s.node.Leads(catalog.CredentialShard) ||
-			s.node.Inspect(ctx, catalog.CredentialShard, func(c *catalog.Catalog) { incarnation, stamp = c.Incarnation(), c.Credentials().GetStamp() }) != nil {
+			s.node.Inspect(ctx, catalog.CredentialShard, func(c *catalog.Reader) { incarnation, stamp = c.Incarnation(), c.Credentials().GetStamp() }) != nil {
 			continue
 		}
 		for id := uint32(1); id < s.node.Genesis().GetShards(); id++ {

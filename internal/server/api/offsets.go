@@ -33,7 +33,7 @@ func (s *Service) ListOffsets(req *tampv1.ListOffsetsRequest, stream tampv1.Tamp
 
 func (s *Service) sendOffsets(shard uint32, req *tampv1.ListOffsetsRequest, stream grpc.ServerStream, send func(*tampv1.ListOffsetsResponse) error) error {
 	part, inDoubt := &tampv1.ListOffsetsResponse{}, false
-	return s.visitTables(stream.Context(), shard, func(c *catalog.Catalog, t *catalog.Table) int {
+	return s.visitTables(stream.Context(), shard, func(c *catalog.Reader, t *catalog.Table) int {
 		name := t.Spec().GetName()
 		if t.Dropped() || !strings.HasPrefix(name, req.Prefix) {
 			return 0

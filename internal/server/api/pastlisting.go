@@ -70,7 +70,7 @@ func (s *Service) listBackup(req *tampv1.ListFilesRequest, stream tampv1.Tamp_Li
 func (s *Service) listAt(shard uint32, genesis *tampv1.Genesis, at time.Time, req *tampv1.ListFilesRequest, stream tampv1.Tamp_ListFilesServer) error {
 	ctx := stream.Context()
 	var incarnation uint32
-	if err := s.readShard(ctx, shard, func(c *catalog.Catalog) { incarnation = c.Incarnation() }); err != nil {
+	if err := s.readShard(ctx, shard, func(c *catalog.Reader) { incarnation = c.Incarnation() }); err != nil {
 		return statusOfFault(err)
 	}
 	vault, chain, err := s.vault(ctx)
@@ -93,7 +93,7 @@ func (s *Service) listAt(shard uint32, genesis *tampv1.Genesis, at time.Time, re
 		}
 		var settled string
 		if err == nil {
-			err = s.readShard(ctx, shard, func(c *catalog.Catalog) { settled = c.Chain().GetSettledName() })
+			err = s.readShard(ctx, shard, func(c *catalog.Reader) { settled = c.Chain().GetSettledName() })
 		}
 		if err != nil {
 			return backup.Past{}, err
@@ -107,7 +107,7 @@ func (s *Service) listAt(shard uint32, genesis *tampv1.Genesis, at time.Time, re
 		return err
 	}
 	var present *table.Image
-	err = s.readShard(ctx, shard, func(c *catalog.Catalog) {
+	err = s.readShard(ctx, shard, func(c *catalog.Reader) {
 		if t := c.TableByID(past.ID()); t != nil {
 			present = t.Image()
 		}

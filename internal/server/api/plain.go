@@ -5,6 +5,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/door"
+	"github.com/quarrystone/tamp/internal/server/access"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -54,18 +55,21 @@ func (s *Service) call(ctx context.Context, c *tampv1.Call) (*tampv1.Answer, err
 	if err != nil {
 		return nil, err
 	}
-	call, refusal := s.callOf(c, genesis.Shards, nil)
+	// The method's rule has admitted the caller, but what a call needs may depend on its request.
+	call, refusal := s.checkCall(new(access.CallerOf(ctx)), c, genesis.Shards, nil)
 	if refusal != nil {
 		return nil, statusOfRefusal(refusal)
 	}
 	if c.GetPoll() == nil && s.node.HasLost(call.Shard) {
 		return nil, errLost(call.Shard)
 	}
+	change := s.recordReplacement(ctx, c)
 	outcomes, err := s.exchange(ctx, ownerOf(ctx), []door.Call{call})
 	if err != nil {
 		return nil, err
 	}
 	answer := door.AnswerOf(outcomes[0], new(catalog.InputEncoder))
+	change.Answered(answer.Verdict, answer.Refusal)
 	if answer.Refusal != nil {
 		return answer, statusOfRefusal(answer.Refusal)
 	}

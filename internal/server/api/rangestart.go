@@ -31,7 +31,7 @@ func (s *Service) checkRangeStart(ctx context.Context, tableName string, cells *
 		local: func(shard uint32) (err error) {
 			defer pager.Catch(&err)
 			var image *table.Image
-			if err := s.withTable(ctx, shard, tableName, func(_ *catalog.Catalog, t *catalog.Table) { image = t.ImageFor(filter) }); err != nil {
+			if err := s.withTable(ctx, shard, tableName, func(_ *catalog.Reader, t *catalog.Table) { image = t.ImageFor(filter) }); err != nil {
 				return err
 			}
 			if err := listing.CheckRangeStart(image, filter); err != nil {

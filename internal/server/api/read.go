@@ -42,7 +42,7 @@ func (s *Service) GetTable(ctx context.Context, req *tampv1.GetTableRequest) (re
 			var image *catalog.JobImage
 			var described catalog.Descriptions
 			var inDoubt bool
-			err := s.withTable(ctx, shard, req.Table, func(c *catalog.Catalog, t *catalog.Table) {
+			err := s.withTable(ctx, shard, req.Table, func(c *catalog.Reader, t *catalog.Table) {
 				inDoubt = !c.MayTellSequences()
 				resp = &tampv1.GetTableResponse{Table: described.Add(t, t.Info()), Sequence: t.Sequence(req.Producer), DroppedId: uint64(c.DroppedID(req.Table))}
 				if req.Sketch {
@@ -96,7 +96,7 @@ func isListed(req *tampv1.ListTablesRequest, t *catalog.Table) bool {
 func (s *Service) sendTables(ctx context.Context, shard uint32, req *tampv1.ListTablesRequest, send func(*tampv1.ListTablesResponse) error) error {
 	part := &tampv1.ListTablesResponse{}
 	var described catalog.Descriptions
-	return s.visitTables(ctx, shard, func(_ *catalog.Catalog, t *catalog.Table) int {
+	return s.visitTables(ctx, shard, func(_ *catalog.Reader, t *catalog.Table) int {
 		if !isListed(req, t) {
 			return 0
 		}
@@ -117,11 +117,11 @@ func (s *Service) sendTables(ctx context.Context, shard uint32, req *tampv1.List
 
 // visitTables shows gather each of a shard's tables, on the shard's loop. It returns how many bytes it has added to a part.
 // Between visits, and after the last, flush sends that part.
-func (s *Service) visitTables(ctx context.Context, shard uint32, gather func(*catalog.Catalog, *catalog.Table) int, flush func() error) error {
+func (s *Service) visitTables(ctx context.Context, shard uint32, gather func(*catalog.Reader, *catalog.Table) int, flush func() error) error {
 	var after catalog.TableID
 	// Each visit is a read of its own. The seat may leave and come back between two, and its new replica starts empty.
 	for more := true; more; {
-		err := s.withTables(ctx, shard, func(c *catalog.Catalog) {
+		err := s.withTables(ctx, shard, func(c *catalog.Reader) {
 			seen, size := 0, 0
 			more = false
 			for t := range c.TablesAfter(after) {
@@ -153,13 +153,13 @@ func (s *Service) ListJobs(ctx context.Context, req *tampv1.ListJobsRequest) (*t
 		local: func(shard uint32) (err error) {
 			var jobs iter.Seq[*tampv1.JobStatus]
 			var more bool
-			describe := func(c *catalog.Catalog, t *catalog.Table) {
+			describe := func(c *catalog.Reader, t *catalog.Table) {
 				jobs, more = c.Jobs(t, req, list.room())
 			}
 			if req.Table != "" {
 				err = s.withTable(ctx, shard, req.Table, describe)
 			} else {
-				err = s.withTables(ctx, shard, func(c *catalog.Catalog) { describe(c, nil) })
+				err = s.withTables(ctx, shard, func(c *catalog.Reader) { describe(c, nil) })
 			}
 			if err == nil {
 				list.add(jobs, more)
@@ -214,15 +214,15 @@ func (l *jobList) fit(jobs iter.Seq[*tampv1.JobStatus]) (fitting []*tampv1.JobSt
 }
 
 // readShard runs f on the shard's loop, once this replica has everything acknowledged so far.
-func (s *Service) readShard(ctx context.Context, shard uint32, f func(*catalog.Catalog)) error {
+func (s *Service) readShard(ctx context.Context, shard uint32, f func(*catalog.Reader)) error {
 	reaches := func() bool { return s.node.Reaches(shard) }
 	return whileLed(ctx, reaches, func(ctx context.Context) error { return s.node.Read(ctx, shard, f) })
 }
 
 // withTables is readShard for a list of tables. A shard that awaits a takeover may have yet to get them.
-func (s *Service) withTables(ctx context.Context, shard uint32, f func(*catalog.Catalog)) error {
+func (s *Service) withTables(ctx context.Context, shard uint32, f func(*catalog.Reader)) error {
 	var refusal *wire.Outcome
-	err := s.readLeased(ctx, shard, func(c *catalog.Catalog) {
+	err := s.readLeased(ctx, shard, func(c *catalog.Reader) {
 		if refusal = cmp.Or(c.RefuseNames(), c.RefuseIfStale()); refusal == nil {
 			f(c)
 		}
@@ -234,13 +234,13 @@ func (s *Service) withTables(ctx context.Context, shard uint32, f func(*catalog.
 }
 
 // withTable is readShard for a table that must exist.
-func (s *Service) withTable(ctx context.Context, shard uint32, name string, f func(*catalog.Catalog, *catalog.Table)) error {
+func (s *Service) withTable(ctx context.Context, shard uint32, name string, f func(*catalog.Reader, *catalog.Table)) error {
 	if err := rules.CheckTableName(name); err != nil {
 		return badRequest(err)
 	}
 	var refusal *wire.Outcome
 	var damage error
-	err := s.readLeased(ctx, shard, func(c *catalog.Catalog) {
+	err := s.readLeased(ctx, shard, func(c *catalog.Reader) {
 		t := c.Table(name)
 		switch refusal = cmp.Or(c.RefuseRead(), c.RefuseIfStale()); {
 		case refusal != nil:

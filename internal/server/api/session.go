@@ -59,7 +59,7 @@ type session struct {
 
 	mu   sync.Mutex
 	open idset.Set // The calls at the door.
-	// weights has those that are polls, ask for leases or are large. Any other counts as one call of no size.
+	// weights has those that are polls, ask for leases, replace cells or are large. Any other counts as one call of no size.
 	weights map[uint64]weight
 	load    load
 	queued  queue
@@ -72,6 +72,7 @@ type session struct {
 type weight struct {
 	bytes       int32
 	poll, lease bool
+	change      *access.Change // Set if it replaces cells.
 }
 
 func weightOf(c *tampv1.Call, cmd *wire.Command, bytes int) weight {
@@ -171,7 +172,9 @@ func (se *session) receive() (req request, err error) {
 		if call, refusal := se.service.checkCall(&se.caller, c, se.shards, &se.packer); refusal != nil {
 			req.refused = append(req.refused, &tampv1.Answer{Id: c.Id, Refusal: refusal})
 		} else {
-			req.calls = append(req.calls, checkedCall{call, weightOf(c, call.Command, bytes)})
+			w := weightOf(c, call.Command, bytes)
+			w.change = se.service.recordReplacement(se.stream.Context(), c)
+			req.calls = append(req.calls, checkedCall{call, w})
 		}
 		return nil
 	})
@@ -255,16 +258,17 @@ func (se *session) admit(id uint64, w weight) *tampv1.Refusal {
 	return nil
 }
 
-// finish undoes admit, and needs the lock.
-func (se *session) finish(id uint64) {
+// finish undoes admit, and needs the lock. It returns the call's record in the node's log, if it has one.
+func (se *session) finish(id uint64) *access.Change {
 	if !se.open.Remove(id) {
-		return
+		return nil
 	}
 	w, heavy := se.weights[id]
 	if heavy {
 		delete(se.weights, id)
 	}
 	se.load.add(w, -1)
+	return w.change
 }
 
 // full needs the lock.
@@ -301,15 +305,25 @@ func (se *session) write() error {
 			return statusOfFault(se.stream.Context().Err())
 		}
 		clear(batch.replies)
+		var changes map[*access.Change]wire.Reply
 		se.mu.Lock()
 		batch, se.queued = se.queued, queue{replies: batch.replies[:0], elsewhere: se.queued.elsewhere}
 		for _, r := range batch.replies {
 			prefetch.Object(r.Outcome)
-			se.finish(r.ID)
+			if change := se.finish(r.ID); change != nil && changes == nil {
+				changes = map[*access.Change]wire.Reply{change: r}
+			} else if change != nil {
+				changes[change] = r
+			}
 		}
 		readErr, unanswered := se.readErr, se.load.calls
 		se.mu.Unlock()
 		signal(se.room)
+		for change, r := range changes {
+			if outcome := r.Whole(); !outcome.GetDoubtful() {
+				change.Answered(outcome.GetVerdict(), outcome.GetRefusal())
+			}
+		}
 		for _, r := range batch.replies {
 			se.retries.spread(r.Outcome.GetRefusal())
 		}

@@ -141,13 +141,18 @@ func (s *Service) askMember(ctx context.Context, m *tampv1.Member, req *tampv1.S
 	} else {
 		member.Status, err = tampv1.NewTampClient(s.node.Conn(m.Id)).Status(ctx, req, grpc.MaxCallRecvMsgSize(MaxAnswerBytes))
 	}
+	member.Error = describeSilence(err, member.Address)
+	return member
+}
+
+// describeSilence says why a member gave no answer. It is empty if there is no error.
+func describeSilence(err error, address string) string {
 	switch text := status.Convert(err).Message(); {
 	case strings.Contains(text, syscall.ECONNREFUSED.Error()): // gRPC gives the cause only as text.
-		member.Error = "nothing is listening at " + member.Address
+		return "nothing is listening at " + address
 	case status.Code(err) == codes.DeadlineExceeded:
-		member.Error = "it does not answer"
+		return "it does not answer"
 	default:
-		member.Error = text
+		return text
 	}
-	return member
 }

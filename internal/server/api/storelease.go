@@ -22,10 +22,10 @@ const readLeasePatience, readLeaseEvery = 500 * time.Millisecond, 20 * time.Mill
 
 // readLeased is readShard, but first waits a moment for a store lease, as a leader does with a command. A replica that has
 // just started, or whose look is a little late, then refuses nobody.
-func (s *Service) readLeased(ctx context.Context, shard uint32, f func(*catalog.Catalog)) error {
+func (s *Service) readLeased(ctx context.Context, shard uint32, f func(*catalog.Reader)) error {
 	for began := time.Now(); ; {
 		var waits bool
-		err := s.readShard(ctx, shard, func(c *catalog.Catalog) {
+		err := s.readShard(ctx, shard, func(c *catalog.Reader) {
 			if waits = c.RefuseIfStale() != nil && c.RefuseBeforeFirstLook() == nil && time.Since(began) < readLeasePatience; !waits {
 				f(c)
 			}

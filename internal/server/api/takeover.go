@@ -128,11 +128,11 @@ type ownShard struct {
 
 func (r ownShard) Leads() bool { return r.node.Leads(r.shard) }
 
-func (r ownShard) Inspect(ctx context.Context, f func(*catalog.Catalog)) error {
+func (r ownShard) Inspect(ctx context.Context, f func(*catalog.Reader)) error {
 	return r.node.Inspect(ctx, r.shard, f)
 }
 
-func (r ownShard) Read(ctx context.Context, f func(*catalog.Catalog)) error {
+func (r ownShard) Read(ctx context.Context, f func(*catalog.Reader)) error {
 	return r.node.Read(ctx, r.shard, f)
 }
 
@@ -167,7 +167,7 @@ func (s *Service) Override(ctx context.Context, req *tampv1.OverrideRequest) (*t
 
 // survivors returns the states from which an override would start this node's waiting replicas, and their shards.
 func (s *Service) survivors(ctx context.Context) (survivors []takeover.Survivor, shards []uint32, err error) {
-	err = s.node.PreviewOverride(ctx, func(c *catalog.Catalog) {
+	err = s.node.PreviewOverride(ctx, func(c *catalog.Reader) {
 		survivors, shards = append(survivors, takeover.SurvivorOf(c)), append(shards, c.Shard())
 	})
 	return survivors, shards, err
@@ -184,7 +184,7 @@ func (s *Service) forecastOverride(ctx context.Context, operator takeover.Operat
 			return s.CheckStore(ctx, asked)
 		}
 		var checkErr error = takeover.Refusal("a shard has recovered by itself meanwhile: repeat this")
-		err := s.node.PreviewOverrideOf(ctx, asked.GetShard(), func(c *catalog.Catalog) {
+		err := s.node.PreviewOverrideOf(ctx, asked.GetShard(), func(c *catalog.Reader) {
 			check, checkErr = s.Operator().CheckShard(ctx, previewedShard{c}, asked)
 		})
 		return check, cmp.Or(err, checkErr)
@@ -193,16 +193,16 @@ func (s *Service) forecastOverride(ctx context.Context, operator takeover.Operat
 }
 
 // A previewedShard is a copy of a shard's state, which no replica runs.
-type previewedShard struct{ state *catalog.Catalog }
+type previewedShard struct{ state *catalog.Reader }
 
 func (previewedShard) Leads() bool { return false }
 
-func (r previewedShard) Inspect(_ context.Context, f func(*catalog.Catalog)) error {
+func (r previewedShard) Inspect(_ context.Context, f func(*catalog.Reader)) error {
 	f(r.state)
 	return nil
 }
 
-func (r previewedShard) Read(ctx context.Context, f func(*catalog.Catalog)) error {
+func (r previewedShard) Read(ctx context.Context, f func(*catalog.Reader)) error {
 	return r.Inspect(ctx, f)
 }
 

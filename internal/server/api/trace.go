@@ -17,7 +17,7 @@ func (s *Service) TraceFile(ctx context.Context, req *tampv1.TraceFileRequest) (
 		method: tampv1.Tamp_TraceFile_FullMethodName, request: req,
 		local: func(shard uint32) error {
 			var image *table.Image
-			if err := s.withTable(ctx, shard, req.Table, func(_ *catalog.Catalog, t *catalog.Table) { image = t.Image() }); err != nil {
+			if err := s.withTable(ctx, shard, req.Table, func(_ *catalog.Reader, t *catalog.Table) { image = t.Image() }); err != nil {
 				return err
 			}
 			if trace = catalog.Trace(image, req); trace == nil {

@@ -36,10 +36,10 @@ type Budget struct {
 
 type share struct {
 	held, waitingBytes int
-	waiting            []*claim
+	waiting            []*reservation
 }
 
-type claim struct {
+type reservation struct {
 	bytes, cost int
 	granted     chan struct{}
 }
@@ -55,7 +55,7 @@ func (b *Budget) TakeUpTo(ctx context.Context, caller uint64, come, most int) (r
 }
 
 func (b *Budget) take(ctx context.Context, caller uint64, bytes, cost int) (release func(), err error) {
-	c := &claim{bytes: bytes, cost: min(cost, BudgetBytes/2), granted: make(chan struct{})}
+	c := &reservation{bytes: bytes, cost: min(cost, BudgetBytes/2), granted: make(chan struct{})}
 	b.mu.Lock()
 	if b.callers == nil {
 		b.callers = map[uint64]*share{}
@@ -84,7 +84,7 @@ func (b *Budget) take(ctx context.Context, caller uint64, bytes, cost int) (rele
 			s.held, b.total = s.held-c.cost, b.total-c.cost
 		default:
 			s.waitingBytes -= bytes
-			s.waiting = slices.DeleteFunc(s.waiting, func(other *claim) bool { return other == c })
+			s.waiting = slices.DeleteFunc(s.waiting, func(other *reservation) bool { return other == c })
 		}
 		b.grant()
 		if s.held == 0 && len(s.waiting) == 0 {

@@ -278,8 +278,12 @@ func (c *cluster) diagnose(table string) *tampv1.Diagnosis {
 		if f.Kind == tampv1.FindingKind_FINDING_KIND_READY {
 			c.explainWait(f, d.Table)
 		}
+		if f.Kind == tampv1.FindingKind_FINDING_KIND_THROTTLED {
+			f.Text = c.withSoundAdvice(f.Text, table, catalog.WorkKind(d.Table.GetSpec()))
+		}
 	}
 	explainDownsampling(d)
+	explainSmallFiles(d)
 	slices.SortStableFunc(d.Findings, func(a, b *tampv1.Finding) int { return cmp.Compare(a.Kind, b.Kind) })
 	return d
 }
@@ -306,8 +310,23 @@ func (c *cluster) explainWait(f *tampv1.Finding, table *tampv1.Table) {
 	case slots == 0:
 		f.Kind = tampv1.FindingKind_FINDING_KIND_NO_WORKER
 		f.Text = fmt.Sprintf("A job is ready, but no worker is asking for the format %q in this table. Start one.", format)
+	case idle > 0:
+		f.Text = fmt.Sprintf("A job is ready, and has yet to start. Slots for the format %q: %d, of which %d are idle, so more of the same workers would not help. "+
+			`If this lasts, those are held back after failures, or cannot take this job: see "tamp jobs --failing" and the workers' logs.`, format, slots, idle)
 	default:
-		f.Text = fmt.Sprintf("A job is ready, and waits its turn. Slots for the format %q: %d, of which %d are idle. If this lasts, add workers.",
-			format, slots, idle)
+		f.Text = fmt.Sprintf("A job is ready, and waits its turn. Slots for the format %q: %d, of which 0 are idle. If this lasts, add workers.", format, slots)
 	}
+}
+
+// withSoundAdvice takes the advice to add workers out of a leader's text, if a slot for the table is idle. A leader cannot
+// know that, since idle slots wait at the doors. An empty format stands for any.
+func (c *cluster) withSoundAdvice(text, table, format string) string {
+	isIdle := func(w *tampv1.Worker) bool {
+		return !w.Blocked && w.IdleSlots > 0 && (asksFor(w, format, table) || format == "" && strings.HasPrefix(table, w.Tables))
+	}
+	const advice = ": add workers"
+	if at := strings.LastIndex(text, advice); at >= 0 && slices.ContainsFunc(c.workers, isIdle) {
+		return text[:at] + text[at+len(advice):]
+	}
+	return text
 }

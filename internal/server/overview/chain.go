@@ -55,7 +55,7 @@ func chainWarnings(all []*tampv1.ShardStatus) (warnings []string) {
 	text := fmt.Sprintf("Nothing is saved to the store or deleted from it in %s.", shards(late))
 	if worst.GetUnsettledMs() > 0 {
 		age := (time.Duration(worst.GetUnsettledMs()) * time.Millisecond).Round(time.Second)
-		text += fmt.Sprintf(" The last %v of changes, %s of log, are only on the coordinators' disks.", age, humanize.IBytes(unsettledBytes))
+		text += fmt.Sprintf(" The last %v of changes, %s of log, are only on the coordinators' disks. If all those disks are lost now, so are these changes, even acknowledged ones.", age, humanize.IBytes(unsettledBytes))
 	}
 	if worst.GetTrouble() != "" {
 		text += fmt.Sprintf(" The cause: %s.", worst.GetTrouble())

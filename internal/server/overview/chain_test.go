@@ -11,7 +11,7 @@ import (
 func TestOneWarningSaysWhatKeepsTheHistoryFromTheStore(t *testing.T) {
 	for want, chains := range map[string][]*tampv1.ChainStatus{
 		"": {nil, {UnsettledMs: 4000, Trouble: "it is claiming"}},
-		"The last 12s of changes, 3.0 KiB of log, are only on the coordinators' disks. The cause: no route.": {
+		"The last 12s of changes, 3.0 KiB of log, are only on the coordinators' disks. If all those disks are lost now, so are these changes, even acknowledged ones. The cause: no route.": {
 			{Late: true, UnsettledMs: 9000, UnsettledBytes: 1024}, {Late: true, UnsettledMs: 12_000, UnsettledBytes: 2048, Trouble: "no route"},
 		},
 		"(n2) has continued the history of shard 1 since 1970-01-01T00:01:00Z": {

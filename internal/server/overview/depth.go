@@ -24,6 +24,9 @@ func (c *cluster) joinDepth() {
 	}
 	c.DeepCells = ranked(c.DeepCells, (*tampv1.DeepCell).GetRuns, maxListedCells)
 	c.HeldBackTables = ranked(c.HeldBackTables, (*tampv1.HeldBackTable).GetWaitingWriters, maxListedHeldBack)
+	for _, held := range c.HeldBackTables {
+		held.Reason = c.withSoundAdvice(held.Reason, held.Table, "")
+	}
 }
 
 // ranked returns the largest items first, with one for each table: two members may both have led a shard while they were asked.

@@ -18,7 +18,7 @@
 //
 //   - A door sets Command.level on a command that is new, or that has a new field set, as the catalog's table of commands
 //     tells it. Every leader refuses a command above the level in force, even a leader of the old release.
-//   - A new rule, a new field of a snapshot and a leader's new decision are used only from Catalog.Level on.
+//   - A new rule, a new field of a snapshot and a leader's new decision are used only from the catalog's Level on.
 //   - A message between members may gain a field only if its receiver can do without it.
 package upgrade
 

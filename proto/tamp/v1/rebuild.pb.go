@@ -153,7 +153,7 @@ type FileTrace struct {
 	Merges []*PastMerge `protobuf:"bytes,1,rep,name=merges,proto3" json:"merges,omitempty"`
 	// There were more ancestors than one answer has room for. Those of the earliest generations are left for the next.
 	Truncated bool `protobuf:"varint,2,opt,name=truncated,proto3" json:"truncated,omitempty"`
-	// The commits that match the file, among each producer's first and 32 latest.
+	// The commit that wrote the file, if that had offsets. Otherwise those that match the file, among each producer's first and 32 latest.
 	Ingests []*PastIngest `protobuf:"bytes,3,rep,name=ingests,proto3" json:"ingests,omitempty"`
 	// In the first answer: the remembered commits with offsets, up to 1,000, by producer and offset. A replay can stand in for
 	// lost rows only if it divides the log as they did, and their writer may have no record of that.
@@ -239,7 +239,9 @@ type PastMerge struct {
 	// For each input, the low 32 bits of its column digest, or else of its digest, or else its checksum. 0 stands for none.
 	InputMarks []uint32 `protobuf:"fixed32,8,rep,packed,name=input_marks,json=inputMarks,proto3" json:"input_marks,omitempty"`
 	// Unset for a merge from before level 5.
-	Making        *Making `protobuf:"bytes,9,opt,name=making,proto3" json:"making,omitempty"`
+	Making *Making `protobuf:"bytes,9,opt,name=making,proto3" json:"making,omitempty"`
+	// The commits with offsets that wrote some of the inputs.
+	Ingests       []*PastIngest `protobuf:"bytes,10,rep,name=ingests,proto3" json:"ingests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -337,6 +339,13 @@ func (x *PastMerge) GetMaking() *Making {
 	return nil
 }
 
+func (x *PastMerge) GetIngests() []*PastIngest {
+	if x != nil {
+		return x.Ingests
+	}
+	return nil
+}
+
 // What a job did beside merging, and where its outputs end.
 type Making struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -346,7 +355,10 @@ type Making struct {
 	// The step, the columns and the transform by which it folded rows.
 	Fold *Downsampling `protobuf:"bytes,3,opt,name=fold,proto3" json:"fold,omitempty"`
 	// The row count of each output in key order, if there are several.
-	OutputRows    []uint64 `protobuf:"varint,4,rep,packed,name=output_rows,json=outputRows,proto3" json:"output_rows,omitempty"`
+	OutputRows []uint64 `protobuf:"varint,4,rep,packed,name=output_rows,json=outputRows,proto3" json:"output_rows,omitempty"`
+	// How many rows its deletions removed.
+	DeletedCount  uint64          `protobuf:"varint,5,opt,name=deleted_count,json=deletedCount,proto3" json:"deleted_count,omitempty"`
+	Deletions     []*PastDeletion `protobuf:"bytes,6,rep,name=deletions,proto3" json:"deletions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -409,6 +421,82 @@ func (x *Making) GetOutputRows() []uint64 {
 	return nil
 }
 
+func (x *Making) GetDeletedCount() uint64 {
+	if x != nil {
+		return x.DeletedCount
+	}
+	return 0
+}
+
+func (x *Making) GetDeletions() []*PastDeletion {
+	if x != nil {
+		return x.Deletions
+	}
+	return nil
+}
+
+// A deletion that a job carried out.
+type PastDeletion struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	// It covered so many of the job's inputs, oldest first, and spared the others, which were written after it.
+	CoveredInputs uint64 `protobuf:"varint,2,opt,name=covered_inputs,json=coveredInputs,proto3" json:"covered_inputs,omitempty"`
+	SparedInputs  uint64 `protobuf:"varint,3,opt,name=spared_inputs,json=sparedInputs,proto3" json:"spared_inputs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PastDeletion) Reset() {
+	*x = PastDeletion{}
+	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PastDeletion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PastDeletion) ProtoMessage() {}
+
+func (x *PastDeletion) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PastDeletion.ProtoReflect.Descriptor instead.
+func (*PastDeletion) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_rebuild_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PastDeletion) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *PastDeletion) GetCoveredInputs() uint64 {
+	if x != nil {
+		return x.CoveredInputs
+	}
+	return 0
+}
+
+func (x *PastDeletion) GetSparedInputs() uint64 {
+	if x != nil {
+		return x.SparedInputs
+	}
+	return 0
+}
+
 type InputOrder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Indexes into inputs, oldest first.
@@ -419,7 +507,7 @@ type InputOrder struct {
 
 func (x *InputOrder) Reset() {
 	*x = InputOrder{}
-	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[4]
+	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +519,7 @@ func (x *InputOrder) String() string {
 func (*InputOrder) ProtoMessage() {}
 
 func (x *InputOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[4]
+	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +532,7 @@ func (x *InputOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InputOrder.ProtoReflect.Descriptor instead.
 func (*InputOrder) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_rebuild_proto_rawDescGZIP(), []int{4}
+	return file_proto_tamp_v1_rebuild_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *InputOrder) GetIndexes() []uint32 {
@@ -459,14 +547,16 @@ type PastIngest struct {
 	Producer string                 `protobuf:"bytes,1,opt,name=producer,proto3" json:"producer,omitempty"`
 	Sequence uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Set if the commit had offsets. They went from this one to sequence.
-	From          *uint64 `protobuf:"varint,3,opt,name=from,proto3,oneof" json:"from,omitempty"`
+	From *uint64 `protobuf:"varint,3,opt,name=from,proto3,oneof" json:"from,omitempty"`
+	// In a PastMerge: the index of the input that it wrote.
+	Input         uint32 `protobuf:"varint,4,opt,name=input,proto3" json:"input,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PastIngest) Reset() {
 	*x = PastIngest{}
-	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[5]
+	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +568,7 @@ func (x *PastIngest) String() string {
 func (*PastIngest) ProtoMessage() {}
 
 func (x *PastIngest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[5]
+	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +581,7 @@ func (x *PastIngest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastIngest.ProtoReflect.Descriptor instead.
 func (*PastIngest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_rebuild_proto_rawDescGZIP(), []int{5}
+	return file_proto_tamp_v1_rebuild_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PastIngest) GetProducer() string {
@@ -515,6 +605,13 @@ func (x *PastIngest) GetFrom() uint64 {
 	return 0
 }
 
+func (x *PastIngest) GetInput() uint32 {
+	if x != nil {
+		return x.Input
+	}
+	return 0
+}
+
 // A table that lists files which a recovery or a move has given up.
 type UnreadableTable struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -526,7 +623,7 @@ type UnreadableTable struct {
 
 func (x *UnreadableTable) Reset() {
 	*x = UnreadableTable{}
-	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[6]
+	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +635,7 @@ func (x *UnreadableTable) String() string {
 func (*UnreadableTable) ProtoMessage() {}
 
 func (x *UnreadableTable) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[6]
+	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +648,7 @@ func (x *UnreadableTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnreadableTable.ProtoReflect.Descriptor instead.
 func (*UnreadableTable) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_rebuild_proto_rawDescGZIP(), []int{6}
+	return file_proto_tamp_v1_rebuild_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UnreadableTable) GetName() string {
@@ -582,7 +679,7 @@ const file_proto_tamp_v1_rebuild_proto_rawDesc = "" +
 	"\x06merges\x18\x01 \x03(\v2\x12.tamp.v1.PastMergeR\x06merges\x12\x1c\n" +
 	"\ttruncated\x18\x02 \x01(\bR\ttruncated\x12-\n" +
 	"\aingests\x18\x03 \x03(\v2\x13.tamp.v1.PastIngestR\aingests\x122\n" +
-	"\tstretches\x18\x9e\x05 \x03(\v2\x13.tamp.v1.PastIngestR\tstretches\"\xc0\x02\n" +
+	"\tstretches\x18\x9e\x05 \x03(\v2\x13.tamp.v1.PastIngestR\tstretches\"\xef\x02\n" +
 	"\tPastMerge\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
 	"\x06inputs\x18\x02 \x03(\tR\x06inputs\x126\n" +
@@ -593,21 +690,30 @@ const file_proto_tamp_v1_rebuild_proto_rawDesc = "" +
 	"\x0eother_prefixes\x18\a \x03(\tR\rotherPrefixes\x12\x1f\n" +
 	"\vinput_marks\x18\b \x03(\aR\n" +
 	"inputMarks\x12'\n" +
-	"\x06making\x18\t \x01(\v2\x0f.tamp.v1.MakingR\x06making\"\xa6\x01\n" +
+	"\x06making\x18\t \x01(\v2\x0f.tamp.v1.MakingR\x06making\x12-\n" +
+	"\aingests\x18\n" +
+	" \x03(\v2\x13.tamp.v1.PastIngestR\aingests\"\x80\x02\n" +
 	"\x06Making\x12-\n" +
 	"\x12dropped_tombstones\x18\x01 \x01(\bR\x11droppedTombstones\x12!\n" +
 	"\fdeleted_rows\x18\x02 \x01(\bR\vdeletedRows\x12)\n" +
 	"\x04fold\x18\x03 \x01(\v2\x15.tamp.v1.DownsamplingR\x04fold\x12\x1f\n" +
 	"\voutput_rows\x18\x04 \x03(\x04R\n" +
-	"outputRows\"&\n" +
+	"outputRows\x12#\n" +
+	"\rdeleted_count\x18\x05 \x01(\x04R\fdeletedCount\x123\n" +
+	"\tdeletions\x18\x06 \x03(\v2\x15.tamp.v1.PastDeletionR\tdeletions\"r\n" +
+	"\fPastDeletion\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12%\n" +
+	"\x0ecovered_inputs\x18\x02 \x01(\x04R\rcoveredInputs\x12#\n" +
+	"\rspared_inputs\x18\x03 \x01(\x04R\fsparedInputs\"&\n" +
 	"\n" +
 	"InputOrder\x12\x18\n" +
-	"\aindexes\x18\x01 \x03(\rR\aindexes\"f\n" +
+	"\aindexes\x18\x01 \x03(\rR\aindexes\"|\n" +
 	"\n" +
 	"PastIngest\x12\x1a\n" +
 	"\bproducer\x18\x01 \x01(\tR\bproducer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x17\n" +
-	"\x04from\x18\x03 \x01(\x04H\x00R\x04from\x88\x01\x01B\a\n" +
+	"\x04from\x18\x03 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x14\n" +
+	"\x05input\x18\x04 \x01(\rR\x05inputB\a\n" +
 	"\x05_from\"J\n" +
 	"\x0fUnreadableTable\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
@@ -630,30 +736,33 @@ func file_proto_tamp_v1_rebuild_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_tamp_v1_rebuild_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_proto_tamp_v1_rebuild_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_proto_tamp_v1_rebuild_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_proto_tamp_v1_rebuild_proto_goTypes = []any{
 	(Rebuild)(0),             // 0: tamp.v1.Rebuild
 	(*TraceFileRequest)(nil), // 1: tamp.v1.TraceFileRequest
 	(*FileTrace)(nil),        // 2: tamp.v1.FileTrace
 	(*PastMerge)(nil),        // 3: tamp.v1.PastMerge
 	(*Making)(nil),           // 4: tamp.v1.Making
-	(*InputOrder)(nil),       // 5: tamp.v1.InputOrder
-	(*PastIngest)(nil),       // 6: tamp.v1.PastIngest
-	(*UnreadableTable)(nil),  // 7: tamp.v1.UnreadableTable
-	(*Downsampling)(nil),     // 8: tamp.v1.Downsampling
+	(*PastDeletion)(nil),     // 5: tamp.v1.PastDeletion
+	(*InputOrder)(nil),       // 6: tamp.v1.InputOrder
+	(*PastIngest)(nil),       // 7: tamp.v1.PastIngest
+	(*UnreadableTable)(nil),  // 8: tamp.v1.UnreadableTable
+	(*Downsampling)(nil),     // 9: tamp.v1.Downsampling
 }
 var file_proto_tamp_v1_rebuild_proto_depIdxs = []int32{
 	3, // 0: tamp.v1.FileTrace.merges:type_name -> tamp.v1.PastMerge
-	6, // 1: tamp.v1.FileTrace.ingests:type_name -> tamp.v1.PastIngest
-	6, // 2: tamp.v1.FileTrace.stretches:type_name -> tamp.v1.PastIngest
-	5, // 3: tamp.v1.PastMerge.other_orders:type_name -> tamp.v1.InputOrder
+	7, // 1: tamp.v1.FileTrace.ingests:type_name -> tamp.v1.PastIngest
+	7, // 2: tamp.v1.FileTrace.stretches:type_name -> tamp.v1.PastIngest
+	6, // 3: tamp.v1.PastMerge.other_orders:type_name -> tamp.v1.InputOrder
 	4, // 4: tamp.v1.PastMerge.making:type_name -> tamp.v1.Making
-	8, // 5: tamp.v1.Making.fold:type_name -> tamp.v1.Downsampling
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7, // 5: tamp.v1.PastMerge.ingests:type_name -> tamp.v1.PastIngest
+	9, // 6: tamp.v1.Making.fold:type_name -> tamp.v1.Downsampling
+	5, // 7: tamp.v1.Making.deletions:type_name -> tamp.v1.PastDeletion
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_rebuild_proto_init() }
@@ -662,14 +771,14 @@ func file_proto_tamp_v1_rebuild_proto_init() {
 		return
 	}
 	file_proto_tamp_v1_downsampling_proto_init()
-	file_proto_tamp_v1_rebuild_proto_msgTypes[5].OneofWrappers = []any{}
+	file_proto_tamp_v1_rebuild_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_tamp_v1_rebuild_proto_rawDesc), len(file_proto_tamp_v1_rebuild_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

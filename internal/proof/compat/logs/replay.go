@@ -62,7 +62,7 @@ func Lead(log []byte, fields Fields) (answers Answers, err error) {
 		return answers, err
 	}
 	hash := xxhash.New()
-	_, err = c.Freeze().WriteTo(hash)
+	_, err = c.Storage().Freeze().WriteTo(hash)
 	answers.Snapshot = hash.Sum64()
 	return answers, err
 }
@@ -120,7 +120,7 @@ func replay(log []byte, apply func(c *catalog.Catalog, entry []byte) error) (c *
 		if err != nil {
 			return nil, fmt.Errorf("item %d: %w", number, err)
 		}
-		if c.Digest() != binary.LittleEndian.Uint64(rest) {
+		if c.Storage().Digest() != binary.LittleEndian.Uint64(rest) {
 			return nil, fmt.Errorf("item %d leads to another state, so a new rule lacks its level: %s", number, describe(item, number == 0))
 		}
 	}

@@ -150,23 +150,23 @@ func (h *host) Leads() bool {
 	return h.leads()
 }
 
-func (h *host) Outbox(ctx context.Context, f func(*catalog.Catalog, *outbox.Outbox)) error {
+func (h *host) Outbox(ctx context.Context, f func(*catalog.Reader, *outbox.Outbox)) error {
 	h.c.mu.Lock()
 	defer h.c.mu.Unlock()
 	if ctx.Err() == nil {
-		f(h.shard.Catalog(), h.shard.Outbox())
+		f(h.shard.Catalog().Reader(), h.shard.Outbox())
 	}
 	return ctx.Err()
 }
 
-func (h *host) Inspect(ctx context.Context, f func(*catalog.Catalog)) error {
-	return h.Outbox(ctx, func(c *catalog.Catalog, _ *outbox.Outbox) { f(c) })
+func (h *host) Inspect(ctx context.Context, f func(*catalog.Reader)) error {
+	return h.Outbox(ctx, func(c *catalog.Reader, _ *outbox.Outbox) { f(c) })
 }
 
-func (h *host) Read(ctx context.Context, f func(*catalog.Catalog)) error {
+func (h *host) Read(ctx context.Context, f func(*catalog.Reader)) error {
 	done := make(chan error, 1)
 	h.c.turn(func() {
-		h.shard.Read(h.c.now(), func(c *catalog.Catalog, err error) {
+		h.shard.Read(h.c.now(), func(c *catalog.Reader, err error) {
 			if err == nil && ctx.Err() == nil {
 				f(c)
 			}

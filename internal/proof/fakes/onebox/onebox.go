@@ -347,13 +347,13 @@ func (c *Cluster) On(member uint64, id uint32, f func(*shard.Shard)) {
 }
 
 // ReadOn shows f what a linearizable read of one member's replica sees, unless that fails.
-func (c *Cluster) ReadOn(member uint64, id uint32, f func(*catalog.Catalog)) {
+func (c *Cluster) ReadOn(member uint64, id uint32, f func(*catalog.Reader)) {
 	_ = c.hosts[id][member-1].Read(c.T.Context(), f)
 }
 
 // Look shows f the leader's catalog.
-func (c *Cluster) Look(id uint32, f func(*catalog.Catalog)) {
-	c.On(c.Leader(id), id, func(s *shard.Shard) { f(s.Catalog()) })
+func (c *Cluster) Look(id uint32, f func(*catalog.Reader)) {
+	c.On(c.Leader(id), id, func(s *shard.Shard) { f(s.Catalog().Reader()) })
 }
 
 // Status returns the leader's status.

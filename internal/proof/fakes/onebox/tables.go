@@ -51,7 +51,7 @@ func (t Table) Do(cmd *wire.Command) *wire.Outcome {
 
 // Info describes the table, or is nil.
 func (t Table) Info() (info *tampv1.Table) {
-	t.Look(t.Shard, func(c *catalog.Catalog) {
+	t.Look(t.Shard, func(c *catalog.Reader) {
 		if table := c.Table(t.Name); table != nil {
 			info = table.Info()
 		}
@@ -108,7 +108,7 @@ func (t Table) BeginMerge() Upload {
 	t.T.Helper()
 	info := t.Info()
 	grant := &wire.Grant{Table: info.GetId(), Session: info.GetId(), Call: info.GetVersion()}
-	t.Look(t.Shard, func(c *catalog.Catalog) {
+	t.Look(t.Shard, func(c *catalog.Reader) {
 		for run := range c.Table(t.Name).Runs {
 			grant.Positions = append(grant.Positions, uint64(run.Position))
 		}
@@ -143,7 +143,7 @@ func (c *Cluster) WantFiles(present bool, paths ...string) {
 func (t Table) ResumeDropped() {
 	t.T.Helper()
 	var resumes []*tampv1.AlterTableRequest
-	t.Look(t.Shard, func(c *catalog.Catalog) {
+	t.Look(t.Shard, func(c *catalog.Reader) {
 		for each := range c.TablesAfter(0) {
 			if each.DroppedAndPaused() {
 				resumes = append(resumes, &tampv1.AlterTableRequest{Table: each.Spec().GetName(), Id: uint64(each.ID()), Revision: each.Info().GetRevision(), DeletingPaused: new(false)})

@@ -27,16 +27,11 @@ func (c *Cell) Check(runs []*tampv1.Run, fetch func(*tampv1.File) ([]byte, error
 	// winners has the corrected keys that a newer run has given, with the position of that run.
 	winners := map[uint64]int{}
 	for position, run := range slices.Backward(runs) {
-		var lastName []byte
-		var lastMs int64
+		var last Key
 		visit := func(name []byte, ms int64, value float64) error {
-			if len(name) != nameBytes {
-				return fmt.Errorf("it has a series named %q", name)
+			if err := c.advance(&last, name, ms); err != nil {
+				return err
 			}
-			if lastName != nil && c.compareStored(lastName, lastMs, name, ms) > 0 {
-				return fmt.Errorf("%s at %d is out of order, after %s at %d", name, ms, lastName, lastMs)
-			}
-			lastName, lastMs = append(lastName[:0], name...), ms
 			key := keyHash(xxhash.Sum64(name), ms)
 			if _, corrected := c.corrected[key]; corrected {
 				if winners[key] > position {
@@ -57,10 +52,32 @@ func (c *Cell) Check(runs []*tampv1.Run, fetch func(*tampv1.File) ([]byte, error
 			}
 		}
 	}
-	if found != c.want {
-		return 0, fmt.Errorf("it has %d rows whose hashes add up to %x, but %d were written, which add up to %x", found.rows, found.hash, c.want.rows, c.want.hash)
+	return found.rows, found.compare(c.want)
+}
+
+func (s sum) compare(written sum) error {
+	if s != written {
+		return fmt.Errorf("it has %d rows whose hashes add up to %x, but %d were written, which add up to %x", s.rows, s.hash, written.rows, written.hash)
 	}
-	return found.rows, nil
+	return nil
+}
+
+// A Key is that of a stored row. The zero Key comes before all.
+type Key struct {
+	Name []byte
+	Ms   int64
+}
+
+// advance moves last to the key of the row that follows it in a run.
+func (c *Cell) advance(last *Key, name []byte, ms int64) error {
+	if len(name) != nameBytes {
+		return fmt.Errorf("it has a series named %q", name)
+	}
+	if last.Name != nil && c.compareStored(last.Name, last.Ms, name, ms) > 0 {
+		return fmt.Errorf("%s at %d is out of order, after %s at %d", name, ms, last.Name, last.Ms)
+	}
+	last.Name, last.Ms = append(last.Name[:0], name...), ms
+	return nil
 }
 
 func (c *Cell) compareStored(a []byte, aMs int64, b []byte, bMs int64) int {

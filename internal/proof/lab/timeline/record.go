@@ -39,6 +39,8 @@ type Record struct {
 	// PlannedCells counts the cells of all the machines. The others are set once this machine has read its own back.
 	PlannedCells, CheckedCells int
 	CheckedRows                uint64
+	// BigCell is nil unless the machines wrote one cell together.
+	BigCell *BigCell `json:",omitempty"`
 }
 
 // A Span is a stretch of time.
@@ -53,6 +55,9 @@ func (s Span) overlap(other Span) time.Duration {
 
 // An Attempt is one run of a job, as the debug log of "tamp worker" describes it.
 type Attempt struct {
+	Table  string `json:"table"`
+	Window int64  `json:"window"`
+	Slice  bool   `json:"slice,omitempty"`
 	// Ended is when the merger returned. Acknowledged is zero if the result did not commit.
 	Ended          time.Time     `json:"time"`
 	Acknowledged   time.Time     `json:"acknowledged,omitzero"`

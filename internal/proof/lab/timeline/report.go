@@ -53,6 +53,7 @@ func Report(_ context.Context, dirs []string, stdout, _ io.Writer) error {
 		return err
 	}
 	r.printPhases()
+	r.printBigCell()
 	r.printRates()
 	r.printRequests()
 	r.printMachines()
@@ -129,12 +130,15 @@ func (r *run) printPhases() {
 }
 
 func (r *run) printChecks() {
-	var planned, cells int
+	var planned, fed, cells int
 	var rows uint64
 	for _, m := range r.fleet {
 		planned, cells, rows = max(planned, m.record.PlannedCells), cells+m.record.CheckedCells, rows+m.record.CheckedRows
+		if big := m.record.BigCell; big != nil {
+			fed += len(big.Fed)
+		}
 	}
-	fmt.Fprintf(r, "They read back %d of the %d cells, and found their %d rows right.\n", cells, planned, rows)
+	fmt.Fprintf(r, "They read back %d of the %d cells, and found their %d rows right.\n", cells, cmp.Or(fed, planned), rows)
 }
 
 // printRates sets the rate of merging beside the controls', and shows what any fault did to it.

@@ -7,7 +7,7 @@ const PAGE_CELLS = 32;
 
 const findingTones = {
   "no leader": "bad", "build blocked": "bad", "no worker": "bad", quarantined: "bad",
-  paused: "warn", throttled: "warn", deep: "warn", failing: "warn", merging: "good", ready: "accent", joining: "good", downsampling: "accent", "deleting rows": "accent",
+  paused: "warn", throttled: "warn", deep: "warn", "small files": "warn", failing: "warn", merging: "good", ready: "accent", joining: "good", downsampling: "accent", "deleting rows": "accent",
 };
 
 const runStates = { free: "free", merging: "merging", waiting: "waiting for a retry", quarantined: "quarantined", full: "full, so left alone" };

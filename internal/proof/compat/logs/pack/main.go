@@ -71,7 +71,7 @@ func choose(folder string) (paths []string, err error) {
 		if state == nil {
 			continue
 		}
-		if c.features, err = features(state.Level()); err != nil {
+		if c.features, err = features(state.Reader().Level()); err != nil {
 			return nil, err
 		}
 		if slices.ContainsFunc(c.features, func(f feature) bool { return logsWith[f] == 0 }) {

@@ -1,4 +1,4 @@
-package api
+package words
 
 import (
 	"fmt"
@@ -23,8 +23,8 @@ func TestDeletionsThatDifferOnlyAtTheirEndsHaveDifferentDescriptions(t *testing.
 			return []*tampv1.KeyRange{{MinKey: []byte(strings.Repeat("k", 64) + end)}}
 		},
 	} {
-		first := describeDeletion(nil, ending("y"))
-		if first == describeDeletion(nil, ending("z")) || first != describeDeletion(nil, ending("y")) || len(first) > rules.MaxDescriptionBytes {
+		first := DescribeDeletion(nil, ending("y"))
+		if first == DescribeDeletion(nil, ending("z")) || first != DescribeDeletion(nil, ending("y")) || len(first) > rules.MaxDescriptionBytes {
 			t.Errorf("%s: the description %q does not tell a repeat from another deletion", name, first)
 		}
 	}
