@@ -14,8 +14,10 @@ const (
 	Level4 = 4
 	// Level5 follows level 4 in the same way: a rule that it changes keeps its old form while a shard is below it.
 	Level5 = 5
+	// Level6 follows level 5 in the same way. It is the only level that is not yet released, so every new rule goes here.
+	Level6 = 6
 	// ReleaseLevel is the highest level of this release, at which it starts a cluster.
-	ReleaseLevel = Level5
+	ReleaseLevel = Level6
 )
 
 // A build with the tag nextlevel stands in for the next release, in tests of upgrades. It knows one more level, which has
