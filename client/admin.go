@@ -10,17 +10,14 @@ import (
 	"slices"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// CreateTable makes a table, which takes what the spec leaves unset from any [tampv1.Template] for its name.
-// It also succeeds if the table exists with this spec.
+// CreateTable makes a table. It also succeeds if the table exists with this very spec.
 func (c *Client) CreateTable(ctx context.Context, spec *tampv1.TableSpec) (*tampv1.Table, error) {
 	return c.CreateTableToImport(ctx, spec, "")
 }
@@ -218,18 +215,6 @@ func (c *Client) status(ctx context.Context, request *tampv1.StatusRequest) (sta
 // It needs no quorum.
 func (c *Client) Overview(ctx context.Context, address, table string) (*tampv1.ClusterStatus, error) {
 	return direct(ctx, c, address, tampv1.TampClient.Overview, &tampv1.OverviewRequest{Table: table})
-}
-
-// Top returns the busiest or costliest tables, as the node at an address gathers them. It needs no quorum.
-// From a node of an earlier release, the error has the gRPC code Unimplemented.
-func (c *Client) Top(ctx context.Context, address string, req *tampv1.TopRequest) (*tampv1.TopResponse, error) {
-	return direct(ctx, c, address, func(n tampv1.TampClient, ctx context.Context, req *tampv1.TopRequest, _ ...grpc.CallOption) (*tampv1.TopResponse, error) {
-		answer, err := n.Top(ctx, req)
-		if status.Code(err) == codes.Unimplemented && !isOfProxy(err) {
-			return nil, finalError{err}
-		}
-		return answer, err
-	}, req)
 }
 
 // NodeStatus asks one node for its view, once. The address need not be among the client's.

@@ -203,9 +203,8 @@ func (o InitOptions) genesis(addresses []string) (*tampv1.Genesis, error) {
 func differs(wanted, has *tampv1.Genesis) string {
 	settings := &tampv1.Settings{}
 	proto.Merge(settings, has.GetSettings())
-	before := proto.CloneOf(settings)
+	before := proto.Clone(settings)
 	proto.Merge(settings, wanted.GetSettings())
-	settings.Templates = before.Templates // Only a clone has any, and they are its parent's. Merging would join the lists.
 	switch {
 	case !slices.EqualFunc(wanted.GetMembers(), has.GetMembers(), func(a, b *tampv1.Member) bool { return proto.Equal(a, b) }):
 		return fmt.Sprintf("the members %v", has.GetMembers())

@@ -1,5 +1,7 @@
 # Settings by prefix
 
+**Withdrawn.** This came with work that CI refused, and the next round of work added no features. So it was taken out before any release. Its code is in the history at f10050db.
+
 A team with a table for each tenant had to script `alter` and `retain` over thousands of names. A new table took two calls to get its retention, and a crash between them left a table that kept its rows for ever.
 
 ## Changing many tables

@@ -1,5 +1,7 @@
 # The busiest tables
 
+**Withdrawn.** This came with work that CI refused, and the next round of work added no features. So it was taken out before any release. Its code is in the history at f10050db.
+
 ## The problem
 
 No command gave a table's rate, its shard, its workers' time or its requests. The one metric of requests was each process's own, so it left out writers: in a minute of appends on MinIO it showed 30% of the bill.

@@ -184,8 +184,8 @@ func firstDeletions(trace *tampv1.FileTrace) (firsts map[string]uint64, rows uin
 		}
 	}
 	for _, merge := range trace.GetMerges() {
-		if merge.Making == nil {
-			return nil, 0, false
+		if merge.Making == nil || merge.Making.DeletedRows && merge.Making.DeletedCount == 0 {
+			return nil, 0, false // A record from before level 6 does not name its deletions.
 		}
 		rows += merge.Making.DeletedCount
 		for _, d := range merge.Making.Deletions {

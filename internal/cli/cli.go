@@ -35,7 +35,6 @@ type commands struct {
 	Unneeded unneededCmd `cmd:"" group:"Move in or out" help:"List imported objects that are no longer needed, or let Tamp delete them."`
 
 	Status     statusCmd     `cmd:"" group:"Operate" help:"Show the members and the backlog, or why a table is not merging."`
-	Top        topCmd        `cmd:"" group:"Operate" help:"Show the busiest or costliest tables."`
 	Credential credentialCmd `cmd:"" group:"Operate" help:"Create, list and revoke clients' credentials."`
 	Jobs       jobsCmd       `cmd:"" group:"Operate" help:"List, cancel and retry merge jobs."`
 	Build      buildCmd      `cmd:"" group:"Operate" help:"Block or unblock a build of the worker."`

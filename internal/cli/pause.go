@@ -93,12 +93,6 @@ func (c *resumeCmd) resumeRetention(ctx context.Context, out *console) error {
 			return err
 		}
 		fmt.Fprintf(out.stdout, "Retention is resumed for %s.\n", words.Plural(len(tables), "table"))
-		if paused := pausedTemplates(conn.Node.GetSettings(), c.Prefix); len(c.Tables) == 0 && len(paused) > 0 && conn.Node.GetCaller().GetTables() == "" {
-			if err := resumeTemplates(ctx, conn, paused); err != nil {
-				return err
-			}
-			fmt.Fprintf(out.stdout, "It is resumed for %s too.\n", words.Plural(len(paused), "template"))
-		}
 		for _, t := range tables {
 			if t.DeletionsPaused {
 				fmt.Fprintf(out.stdout, "The open deletions of table %q go on.\n", t.Spec.Name)

@@ -19,8 +19,6 @@ import (
 type ending struct {
 	// The tables in which anything is to be resumed.
 	tables []*tampv1.Table
-	// The templates whose retention is to be resumed.
-	templates []*tampv1.Template
 	// The tables that stay paused.
 	spared  []string
 	dropped uint64
@@ -72,7 +70,6 @@ func (c *recoverCmd) planEnding(ctx context.Context, conn *connection) (e ending
 		return e, err
 	}
 	e.dropped, e.spared = status.Totals.GetPausedDroppedTables(), slices.Clone(c.Except)
-	e.templates = pausedTemplates(conn.Node.GetSettings(), "")
 	if len(c.Except) > 0 {
 		if _, err := conn.FindTables(ctx, c.Except); err != nil {
 			return e, err
@@ -165,9 +162,6 @@ func (e ending) steps() *section {
 	step("Resume retention in %s, which drops at once what has expired meanwhile: %s.", func(t *tampv1.Table) (string, bool) {
 		return "keeps " + words.Period(t.Retention.GetSeconds()), retention.Stalled(t.Retention, time.Now())
 	})
-	for _, t := range e.templates {
-		s.add("Resume the retention of %s that new tables get if their names start with %q.", words.Period(t.Retention.Seconds), t.Prefix)
-	}
 	step("Resume deleting rows in %s: %s. If you had cancelled a deletion, cancel it again first.", func(t *tampv1.Table) (string, bool) {
 		return words.Plural(t.OpenDeletions, "open deletion"), t.DeletionsPaused
 	})
@@ -199,9 +193,6 @@ func (e ending) carryOut(ctx context.Context, conn *connection) error {
 		}
 		return request
 	})
-	if err == nil {
-		err = resumeTemplates(ctx, conn, e.templates)
-	}
 	ctx, cancel := conn.Bound(ctx)
 	defer cancel()
 	if err == nil && e.dropped > 0 {

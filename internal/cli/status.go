@@ -43,22 +43,17 @@ func (c *statusCmd) Run(ctx context.Context, out *console) error {
 		return err
 	}
 	defer cl.Close()
-	return showOrWatch(ctx, out, c.Watch, c.JSON, func(w io.Writer) error { return c.show(ctx, cl, nodes, w) })
-}
-
-// showOrWatch shows something once, or else every second until ctx ends.
-func showOrWatch(ctx context.Context, out *console, watch, asJSON bool, show func(io.Writer) error) error {
-	if !watch {
-		return show(out.stdout)
+	if !c.Watch {
+		return c.show(ctx, cl, nodes, out.stdout)
 	}
 	for ticks := time.Tick(watchEvery); ; {
 		var frame bytes.Buffer
-		if !asJSON && isTerminal(out.stdout) {
+		if !c.JSON && isTerminal(out.stdout) {
 			frame.WriteString(clearScreen)
-		} else if !asJSON {
+		} else if !c.JSON {
 			fmt.Fprintf(&frame, "--- %s\n", time.Now().Format(time.DateTime))
 		}
-		trouble := show(&frame)
+		trouble := c.show(ctx, cl, nodes, &frame)
 		if ctx.Err() != nil {
 			return nil
 		}

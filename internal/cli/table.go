@@ -20,7 +20,6 @@ type tableCmd struct {
 	Alter   tableAlterCmd   `cmd:"" help:"Change a table's policy, or pause its merging or deleting."`
 	Drop    tableDropCmd    `cmd:"" help:"Drop a table. Its files are deleted after the delete delay."`
 
-	Template    tableTemplateCmd    `cmd:"" help:"Show or set what new tables start with, by the start of their names."`
 	Merge       tableMergeCmd       `cmd:"" help:"Merge a table, or some of its cells, without waiting for more runs."`
 	Retain      tableRetainCmd      `cmd:"" help:"Set how long a table keeps its windows."`
 	DropWindows tableDropWindowsCmd `cmd:"" help:"Drop some windows or a partition."`
@@ -81,8 +80,7 @@ func (f policyFlags) policy() *tampv1.Policy {
 }
 
 type tableAlterCmd struct {
-	Table string `arg:"" optional:"" help:"The table's name."`
-	prefixFlag
+	tableArg
 	policyFlags `group:"Changes"`
 	joinFlags   `group:"Changes"`
 	Merging     *string `enum:"on,paused" placeholder:"on|paused" group:"Changes" help:"Pause or resume the granting of the table's jobs."`
@@ -100,9 +98,6 @@ type tableAlterCmd struct {
 }
 
 func (c *tableAlterCmd) Run(ctx context.Context, out *console) error {
-	if (c.Table == "") == (c.Prefix == "") {
-		return usagef("name one table, or give --prefix")
-	}
 	paused := func(word *string) *bool {
 		if word == nil {
 			return nil
@@ -127,9 +122,6 @@ func (c *tableAlterCmd) Run(ctx context.Context, out *console) error {
 	if proto.Size(request.Policy) == 0 && request.Joining == nil && request.Iceberg == nil && request.Packs == nil && c.Merging == nil && c.Deleting == nil {
 		return usagef(`nothing to change; give a flag, such as --fan-in 4 or --merging paused. See "tamp table alter --help".`)
 	}
-	if c.Prefix != "" {
-		return c.alterByPrefix(ctx, out, request)
-	}
 	return c.call(ctx, func(altering context.Context, conn *connection) error {
 		table, err := conn.AlterTable(altering, request)
 		if err == nil && c.Iceberg {
@@ -142,27 +134,6 @@ func (c *tableAlterCmd) Run(ctx context.Context, out *console) error {
 			return err
 		}
 		return printTable(out, table, conn.Node.Settings, c.JSON)
-	})
-}
-
-func (c *tableAlterCmd) alterByPrefix(ctx context.Context, out *console, change *tampv1.AlterTableRequest) error {
-	if c.Iceberg {
-		return usagef("--iceberg checks a table's files, and may wait for rewrites, so it takes one table and no --prefix")
-	} else if c.JSON {
-		return usagef(`--json takes one table; afterwards, run "tamp table list PREFIX --json"`)
-	}
-	return c.stream(ctx, func(conn *connection) error {
-		outcome, err := c.changeEach(ctx, conn, out, func(ctx context.Context, t *tampv1.Table) error {
-			request := proto.CloneOf(change)
-			request.Table, request.Id, request.Revision = t.Spec.Name, t.Id, t.Revision
-			_, err := conn.AlterTable(ctx, request)
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		fmt.Fprintf(out.stdout, "Altered %s.\n", words.Plural(outcome.done, "table"))
-		return outcome.failure()
 	})
 }
 

@@ -71,9 +71,6 @@ func (c *tableCreateCmd) Run(ctx context.Context, out *console) error {
 			return printJSON(out.stdout, table)
 		}
 		fmt.Fprintf(out.stdout, "Table %s is ready.\n", words.Printable(c.Table))
-		if table.GetRetention() != nil {
-			fmt.Fprintf(out.stdout, "Its retention is %s.\n", describeRetention(table.Retention))
-		}
 		return nil
 	})
 }

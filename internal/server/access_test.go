@@ -38,7 +38,7 @@ var mayCall = map[string]string{
 	"CreateTable": "", "AlterTable": "", "DropTable": "", "CancelJob": "",
 	"DeleteRows": "", "ListDeletions": "", "CancelDeletion": "",
 	"CreateCredential": "", "RevokeCredential": "", "ListCredentials": "",
-	"Overview": "reader writer", "Top": "reader writer", "FindUnknown": "reader writer", "TraceFile": "reader writer",
+	"Overview": "reader writer", "FindUnknown": "reader writer", "TraceFile": "reader writer",
 	"Import": "", "ListUnneeded": "reader writer", "ReleaseUnneeded": "", "SubmitJob": "writer",
 	"AddNodes": "", "RemoveNodes": "", "ListAddresses": "reader writer worker",
 	"CreateBackup": "", "ListHeldBackups": "reader writer", "KeepBackup": "", "DeleteBackup": "",
@@ -173,7 +173,7 @@ func TestEveryCallWithEveryRole(t *testing.T) {
 
 // What an admin who is limited to some tables may do, by the kind of call. Every other call is denied.
 const (
-	ownTables = "BeginIngest FindObject TraceFile Pin ListFiles ListMany FollowTables ListOffsets PruneFiles GetTable GetSchema BeginEdition ClaimKey DeclareSchema CreateTable AlterTable DropTable DeleteRows ListDeletions CancelDeletion CancelJob SubmitJob ListJobs ListUnneeded Status Overview Top ListTables Poll CheckOutputs " +
+	ownTables = "BeginIngest FindObject TraceFile Pin ListFiles ListMany FollowTables ListOffsets PruneFiles GetTable GetSchema BeginEdition ClaimKey DeclareSchema CreateTable AlterTable DropTable DeleteRows ListDeletions CancelDeletion CancelJob SubmitJob ListJobs ListUnneeded Status Overview ListTables Poll CheckOutputs " +
 		"begin_ingest pin poll"
 	ownLeases = "Session Batch Renew Commit Release renew commit release decline"
 	noTables  = "ListAddresses"

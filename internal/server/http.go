@@ -31,13 +31,12 @@ func newHandler(n *node.Node, service *api.Service, self grpc.ClientConnInterfac
 	mux.HandleFunc("GET /dashboard/{file}", dashboard.Serve)
 	mux.Handle("GET /healthz", probe(n.Stuck))
 	mux.Handle("GET /readyz", probe(service.Unfit))
-	mux.Handle("GET /metrics", metrics.Handler(func() (*tampv1.NodeStatus, metrics.Loads) {
+	mux.Handle("GET /metrics", metrics.Handler(func() *tampv1.NodeStatus {
 		// The detail comes first, since asking for it counts the sizes.
 		detail := n.Detail(context.Background(), "")
 		status := service.NodeStatus()
 		status.Detail = detail
-		describe := func(loads []*tampv1.TableLoad) { n.DescribeLoads(context.Background(), loads) }
-		return status, metrics.Loads{Replicas: n.Usage(context.Background()), Describe: describe}
+		return status
 	}))
 	// pprof.Cmdline is left out, since a command line may name secrets.
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)

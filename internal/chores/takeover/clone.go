@@ -119,7 +119,6 @@ func clonesSettings(parents, given *tampv1.Settings) *tampv1.Settings {
 	}
 	proto.Merge(settings, given)
 	settings.Revision, settings.StoreFence, settings.StoreMove, settings.BalancerPaused = 0, 0, nil, nil
-	settings.Templates = rules.WithTemplatesPaused(parents.GetTemplates())
 	return settings
 }
 

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
-	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -55,7 +54,6 @@ func (p *plan) decidedRecord() *wire.ClusterRecord {
 	store.Region = cmp.Or(store.Region, had.GetRegion())
 	// This ends any move that the store has heard of.
 	record.Settings.Store, record.Settings.Revision = store, max(record.Settings.Revision, p.announced)
-	record.Settings.Templates = rules.WithTemplatesPaused(record.Settings.Templates)
 	if !proto.Equal(record, newest) {
 		record.Version++
 	}

@@ -186,7 +186,6 @@ func (p *plan) take(ctx context.Context, s *shardPlan) error {
 	}
 	if s.recovery.GetRestoring() {
 		take.Settings, take.Credentials = proto.CloneOf(p.Genesis.GetSettings()), wire.Takeover_CREDENTIALS_REVOKE
-		take.Settings.Templates = nil // The record has those of a clone already, and merging would join the lists.
 		if p.Genesis.GetKeepCredentials() {
 			take.Credentials = wire.Takeover_CREDENTIALS_KEEP
 		}

@@ -55,14 +55,8 @@ func init() {
 	})
 }
 
-func (ap *applier) createTable(req *tampv1.CreateTableRequest) *wire.Outcome {
-	t, importName := ap.tables.Table(req.GetSpec().GetName()), req.GetImportName()
-	template, policy := table.TemplateOf(req, ap.Settings()), defaultPolicy
-	if t != nil && ap.Level() >= wire.Level5 {
-		// A repeat is judged only by the settings that it gives, since the others may be from a template that has since changed.
-		template, policy = nil, t.state.Spec.GetPolicy()
-	}
-	spec := table.OverlayMessage(&tampv1.TableSpec{Policy: table.OverlayMessage(policy, template.GetPolicy())}, req.GetSpec())
+func (ap *applier) createTable(spec *tampv1.TableSpec, importName string) *wire.Outcome {
+	spec = table.OverlayMessage(&tampv1.TableSpec{Policy: defaultPolicy}, spec)
 	if spec.Iceberg != nil {
 		spec.Iceberg = table.OverlayMessage(&tampv1.Iceberg{KeepMs: table.DefaultKeepMs, Strict: ap.Level() >= wire.Level4 && spec.Restoring == ""}, spec.Iceberg)
 		if spec.Iceberg.Creation != nil && !rules.IsCreation(spec.Restoring) {
@@ -70,9 +64,10 @@ func (ap *applier) createTable(req *tampv1.CreateTableRequest) *wire.Outcome {
 		}
 	}
 	spec.SafeDefaults = ap.startsSafe(spec, importName)
-	if refusal := cmp.Or(table.JudgePacks(spec, false), table.JudgeTemplate(template, spec)); refusal != nil {
+	if refusal := table.JudgePacks(spec, false); refusal != nil {
 		return refusal
 	}
+	t := ap.tables.Table(spec.GetName())
 	switch {
 	case t != nil && !proto.Equal(t.state.Spec, t.asCreated(spec)):
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_EXISTS,
@@ -88,9 +83,6 @@ func (ap *applier) createTable(req *tampv1.CreateTableRequest) *wire.Outcome {
 		ap.tables.indexPacks(t)
 		if importName != "" {
 			t.state.Importing, t.state.ImportName = true, importName
-		}
-		if r := table.FirstRetention(template, spec, req.GetUnixSeconds()); r != nil {
-			ap.retain(t, r)
 		}
 		ap.tables.name(t)
 		ap.tables.noteCopy(t)

@@ -91,7 +91,7 @@ func (ap *applier) commitAttempt(l *lease, req *wire.Result, from Origin) *wire.
 		return nil
 	}
 	backlog := t.Backlog()
-	ap.replaceInputs(j, in, ap.outputsOf(j, req, &in.contents, from), from, makingOf(j, req.Drops))
+	ap.replaceInputs(j, in, ap.outputsOf(j, req, &in.contents, from), from, ap.makingOf(j, req.Drops))
 	ap.countMerged(t, backlog, &in.contents, &out)
 	t.state.DeletedRows += req.Drops.Deleted
 	return nil

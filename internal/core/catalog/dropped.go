@@ -82,7 +82,7 @@ func (ap *applier) createUnlessDropped(req *tampv1.CreateTableRequest) *wire.Out
 		outcome.NameDropped = ap.tables.droppedIDs.last(name) != 0
 		return outcome
 	}
-	return ap.createTable(req)
+	return ap.createTable(req.GetSpec(), req.GetImportName())
 }
 
 // dropTable leaves a record, so that the table's garbage and orphans are still collected.

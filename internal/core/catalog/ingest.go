@@ -91,7 +91,7 @@ func (ap *applier) commitIngest(l *lease, req *wire.Result, from Origin, origina
 // runsWithOffsets returns a result's runs as its table stores them.
 func (ap *applier) runsWithOffsets(req *wire.Result) string {
 	from := req.FromOffset()
-	if from == nil || ap.Level() < wire.Level5 {
+	if from == nil || ap.Level() < wire.Level6 {
 		return req.Runs
 	}
 	return runstore.WithOffsets(req.Runs, runstore.Offsets{Producer: runstore.ProducerHash(req.Producer), From: *from, To: req.Sequence})

@@ -76,7 +76,7 @@ func (ap *applier) applyAndRemember(cmd *wire.Command) *wire.Outcome {
 // isDescribedInFull reports whether any change with the same words is a repeat of this one.
 func isDescribedInFull(cmd *wire.Command) bool {
 	if settings := cmd.GetConfigure().GetSettings(); settings != nil {
-		return settings.Store == nil && settings.Blocked == nil && settings.Templates == nil && settings.BalancerPaused == nil
+		return settings.Store == nil && settings.Blocked == nil && settings.BalancerPaused == nil
 	}
 	if alter := cmd.GetAlterTable(); alter != nil {
 		plain := &tampv1.AlterTableRequest{Drop: alter.Drop, Remove: alter.Remove, MergingPaused: alter.MergingPaused, DeletingPaused: alter.DeletingPaused}
@@ -270,7 +270,6 @@ func describeSettings(s *tampv1.Settings) string {
 		{s != nil && s.MendAfterMs != nil, fmt.Sprintf("a change of --mend-after to %d ms", s.GetMendAfterMs())},
 		{s.GetStore() != nil, "a change of the store's settings"},
 		{s.GetBlocked() != nil, "a change of which builds are blocked"},
-		{s.GetTemplates() != nil, "a change of the templates for new tables"},
 		{s != nil && s.BalancerPaused != nil, "a pause or the resuming of the balancer"},
 	})
 }

@@ -8,15 +8,15 @@ import (
 )
 
 // makingOf says what a job has done to its inputs.
-func makingOf(j *Job, drops wire.Drops) runstore.Making {
-	m := runstore.Making{DroppedTombstones: drops.Tombstones > 0, DeletedRows: drops.Deleted}
+func (ap *applier) makingOf(j *Job, drops wire.Drops) runstore.Making {
+	m := runstore.Making{DroppedTombstones: drops.Tombstones > 0, DeletedRows: drops.Deleted > 0}
 	if j.RewriteKind() == wire.RewriteKind_REWRITE_KIND_FOLD {
 		rule := j.Table.state.Spec.GetDownsampling()
 		encoded, _ := (&tampv1.Downsampling{StepSeconds: rule.GetStepSeconds(), Columns: rule.GetColumns(), Transform: rule.GetTransform()}).MarshalVT() // It cannot fail.
 		m.Fold = string(encoded)
 	}
-	if drops.Deleted > 0 {
-		m.Deletions = deletionsIn(j)
+	if m.DeletedRows && ap.Level() >= wire.Level6 {
+		m.DeletedCount, m.Deletions = drops.Deleted, deletionsIn(j)
 	}
 	return m
 }

@@ -69,7 +69,7 @@ func (ap *applier) commitSlice(l *lease, req *wire.Result, in, out contents, fro
 	ap.endJob(j)
 	m.forgetPack(pack)
 	t, backlog, output := j.Table, j.Table.Backlog(), whole.output(len(files))
-	ap.discardMerged(t, leaving, files, makingOf(whole, dropsOf(pack.GetDrops())), successorOf(pack, from, output))
+	ap.discardMerged(t, leaving, files, ap.makingOf(whole, dropsOf(pack.GetDrops())), successorOf(pack, from, output))
 	ap.commitPart(whole, output, files)
 	ap.countMerged(t, backlog, &leaving.contents, &sum)
 	return nil

@@ -46,7 +46,7 @@ func NeedsStoreLease(cmd *wire.Command) bool {
 
 // levelOfSettings returns the level that a change of the settings needs.
 func levelOfSettings(req *tampv1.ConfigureRequest) uint32 {
-	if s := req.GetSettings(); s != nil && (s.StoreLeaseMs != nil || s.MendAfterMs != nil || s.SafeDefaults || s.Templates != nil) {
+	if s := req.GetSettings(); s != nil && (s.StoreLeaseMs != nil || s.MendAfterMs != nil || s.SafeDefaults) {
 		return wire.Level5
 	}
 	return 0

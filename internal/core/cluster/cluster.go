@@ -51,7 +51,6 @@ func (r Record) Configure(changes *tampv1.Settings, losses int) (Record, *wire.O
 	proto.Merge(next, changes)
 	next.StoreFence, next.StoreMove = r.Settings.GetStoreFence(), cmp.Or(changes.GetStoreMove(), r.Settings.GetStoreMove())
 	next.Blocked = cmp.Or(changes.GetBlocked(), r.Settings.GetBlocked()) // Merging would join the lists.
-	next.Templates = cmp.Or(changes.GetTemplates(), r.Settings.GetTemplates())
 	// Every stored path rests on these. The endpoint may move.
 	if next.GetRoot() != r.Settings.GetRoot() || next.GetStore().GetBucket() != r.Settings.GetStore().GetBucket() ||
 		(next.GetStore().GetEndpoint() == "") != (r.Settings.GetStore().GetEndpoint() == "") {

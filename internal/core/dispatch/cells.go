@@ -180,7 +180,6 @@ func (c *cell) learnNewest() {
 func (d *Dispatcher) Ingested(of *catalog.Table, at catalog.Place, bytes uint64, facts catalog.Facts) {
 	if d.leading {
 		d.crowding.noteIngest(of)
-		d.countRun(of, bytes, &facts)
 	}
 	d.recent.Ingested(of, at, bytes, facts)
 	d.notePauseBefore(of, at.Cell, facts.ArrivedMs)

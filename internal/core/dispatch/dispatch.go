@@ -26,7 +26,6 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
-	"github.com/quarrystone/tamp/internal/core/usage"
 	"github.com/quarrystone/tamp/internal/packname"
 	"github.com/quarrystone/tamp/internal/wire"
 )
@@ -56,7 +55,6 @@ type Dispatcher struct {
 	started   bool
 	recent    recent
 	bounds    Bounds
-	meter     usage.Meter
 	plans
 	runs []catalog.Run // Scratch.
 	view []seenRun     // Scratch.
@@ -67,8 +65,6 @@ type plans struct {
 	leading     bool
 	loggedAgeMs int64
 	asked       askedTokens
-	ledSince    time.Duration
-	countedTime map[catalog.JobID]time.Duration // Of the attempts that have been renewed: see countSlotTime.
 
 	tables      map[catalog.TableID]*table
 	formats     []*format // By name.
@@ -176,12 +172,11 @@ func New(c *catalog.Catalog) *Dispatcher {
 func (d *Dispatcher) Lead() {
 	d.followAge()
 	d.plans = plans{
-		leading: true, loggedAgeMs: d.catalog.AgeMs(), ledSince: d.now, countedTime: map[catalog.JobID]time.Duration{},
+		leading: true, loggedAgeMs: d.catalog.AgeMs(),
 		tables: map[catalog.TableID]*table{}, timers: newTableTimers(), retries: newRetries(),
 		walking: true, later: newLaterScans(), backlogs: map[catalog.TableID]*backlog{},
 		watched: watchedTables{tables: map[catalog.TableID]*watchedTable{}, leases: map[uint64]followedLease{}},
 	}
-	d.meter.Restart(d.now)
 	d.observe(d)
 	d.scanRecent()
 	d.walkTables()
@@ -200,7 +195,6 @@ func (d *Dispatcher) Follow() {
 	d.observe(&d.recent)
 	d.ageBaseMs, d.ageBaseAt = d.catalog.AgeMs(), d.now-time.Duration(d.ageMs()-d.catalog.AgeMs())*time.Millisecond
 	d.plans = plans{}
-	d.meter.Restart(d.now)
 }
 
 // SetTime gives the node's monotonic time, and does a bounded step of what was waiting for it.
@@ -214,7 +208,6 @@ func (d *Dispatcher) SetTime(now time.Duration) {
 	if d.ageMs() > d.ageBaseMs+(now-d.ageBaseAt).Milliseconds() {
 		d.followAge() // Or the clock would stand still until it had caught up with the log.
 	}
-	d.meter.SetTime(now)
 	fade := min(1, math.Exp(-float64(now-before)/float64(rateMemory)))
 	for _, f := range d.formats {
 		f.recent *= fade

@@ -62,7 +62,6 @@ func (l *lately[K, V]) set(now time.Duration, key K, v V) {
 
 // IngestedInPack implements catalog.Observer.
 func (d *Dispatcher) IngestedInPack(of *catalog.Table, at catalog.Place, pack packname.Pack) {
-	d.countsOf(of).Packed(pack.Files)
 	t := d.tables[of.ID()]
 	if t == nil {
 		return

@@ -180,7 +180,6 @@ func (t *table) correct(took time.Duration) {
 
 // AttemptEnded implements catalog.Observer.
 func (d *Dispatcher) AttemptEnded(j *catalog.Job, end catalog.AttemptEnd) {
-	d.countSlotTime(j, end.TookMs, true)
 	t, took := d.table(j.Table), max(time.Millisecond, time.Duration(end.TookMs)*time.Millisecond)
 	if q := &t.format.queue; end.Committed {
 		q.usualTime += time.Duration(float64(took-q.usualTime) * float64(took) / float64(took+4*q.usualTime))

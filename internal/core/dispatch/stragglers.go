@@ -32,9 +32,6 @@ type straggler struct {
 // Renewed follows the renewal of any lease, and reports whether its holder should hand it back.
 func (d *Dispatcher) Renewed(counter uint64) (handBack bool) {
 	j, ranMs := d.catalog.Attempt(counter)
-	if j != nil {
-		d.countSlotTime(j, ranMs, false)
-	}
 	if j == nil || j.Trouble != nil || !j.Table.Merging() {
 		return false
 	}

@@ -55,7 +55,7 @@ func CheckSettings(s *tampv1.Settings) error {
 		}
 	}
 	longest := max(s.GetLeaseMs(), s.GetDeleteDelayMs(), s.GetVerdictMemoryMs(), s.GetNoProgressMs(), s.GetMaxPinMs(), s.GetMendAfterMs())
-	return cmp.Or(checkBlocked(s.GetBlocked()), CheckTemplates(s.GetTemplates()), atMost("a duration in ms", longest, maxDurationMs), checkText("the root", s.GetRoot(), maxRootBytes),
+	return cmp.Or(checkBlocked(s.GetBlocked()), atMost("a duration in ms", longest, maxDurationMs), checkText("the root", s.GetRoot(), maxRootBytes),
 		checkText("the endpoint", store.GetEndpoint(), maxPathBytes),
 		checkText("the encryption key", store.GetEncryptionKey(), maxPathBytes),
 		checkText("the region", store.GetRegion(), maxLabelBytes), checkText("the bucket", store.GetBucket(), maxLabelBytes))

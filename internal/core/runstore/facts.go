@@ -65,20 +65,6 @@ func (run *Run) Facts() (f Facts) {
 	return f
 }
 
-// FileCount is Facts().Files at less cost. It also counts those of a run that has no facts.
-func (run *Run) FileCount() (files uint64) {
-	if packed, _ := run.Open(); packed != "" {
-		r := Reader{s: packed}
-		r.Uvarint() // The flags.
-		r.Uvarint() // The rows.
-		return r.Uvarint()
-	}
-	for range run.EachFile() {
-		files++
-	}
-	return files
-}
-
 func appendFacts(b []byte, f *Facts) []byte {
 	flags := byte(f.Tombstones)
 	if f.Full {

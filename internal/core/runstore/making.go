@@ -11,12 +11,12 @@ const withMaking Position = math.MaxUint64 - 4
 // A Making says what a job did beside merging, and where its outputs end. With that, a rebuild can do the job again.
 // It has no key or value, so it keeps no deleted row in the catalog.
 type Making struct {
-	DroppedTombstones bool
-	// DeletedRows counts the rows that deletions took from its inputs.
-	DeletedRows uint64
-	// Deletions are those that it carried out, if they took any row.
+	DroppedTombstones, DeletedRows bool
+	// DeletedCount counts the rows that deletions took from its inputs. It is 0 in a record from before level 6, even with DeletedRows.
+	DeletedCount uint64
+	// Deletions are those that it carried out, if it has a DeletedCount.
 	Deletions []PastDeletion
-	// Offsets is the packed OffsetsList of its inputs.
+	// Offsets is the packed OffsetsList of its inputs. From level 6.
 	Offsets string
 	// Fold is the encoded tampv1.Downsampling by which the job folded rows, or "".
 	Fold string
@@ -32,6 +32,7 @@ const (
 	deletedRows
 	folded
 	withOffsets
+	withDeletions
 )
 
 // AppendMaking packs what ParseMaking reads. That is one byte for most jobs.
@@ -40,10 +41,13 @@ func AppendMaking(b []byte, m Making) []byte {
 	if m.DroppedTombstones {
 		flags |= droppedTombstones
 	}
+	if m.DeletedRows {
+		flags |= deletedRows
+	}
 	at := len(b)
 	b = append(b, 0)
-	if m.DeletedRows > 0 {
-		b, flags = binary.AppendUvarint(binary.AppendUvarint(b, m.DeletedRows), uint64(len(m.Deletions))), flags|deletedRows
+	if m.DeletedCount > 0 {
+		b, flags = binary.AppendUvarint(binary.AppendUvarint(b, m.DeletedCount), uint64(len(m.Deletions))), flags|withDeletions
 		for _, d := range m.Deletions {
 			b = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, d.Number), d.Covered), d.Spared)
 		}
@@ -65,9 +69,9 @@ func AppendMaking(b []byte, m Making) []byte {
 func ParseMaking(packed string) Making {
 	r := NewReader(packed)
 	flags := r.Uvarint()
-	m := Making{DroppedTombstones: flags&droppedTombstones != 0}
-	if flags&deletedRows != 0 {
-		m.DeletedRows = r.Uvarint()
+	m := Making{DroppedTombstones: flags&droppedTombstones != 0, DeletedRows: flags&deletedRows != 0}
+	if flags&withDeletions != 0 {
+		m.DeletedCount = r.Uvarint()
 		for range r.Uvarint() {
 			m.Deletions = append(m.Deletions, PastDeletion{r.Uvarint(), r.Uvarint(), r.Uvarint()})
 		}

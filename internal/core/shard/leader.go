@@ -78,7 +78,6 @@ type request struct {
 	attempt bool // It is a job's result.
 	// For a grant: see Dispatcher.Packmates.
 	packmates uint32
-	table     catalog.TableID // For a result.
 }
 
 // own returns the request for a command of the leader's own.
@@ -167,7 +166,7 @@ func (l *leader) takeResult(r request) {
 		return
 	}
 	queue := l.queueOf(r)
-	r.work, r.attempt, r.table = l.catalog.Reader().WorkOfResult(r.Result), queue.Attempts, catalog.TableID(queue.Table)
+	r.work, r.attempt = l.catalog.Reader().WorkOfResult(r.Result), queue.Attempts
 	l.queue.AddHeavy(queue, r, len(r.Result), r.work)
 }
 
@@ -389,7 +388,6 @@ func (l *leader) applyNext() {
 		l.crowdings++
 	}
 	for i, reply := range l.replies {
-		l.count(&p.requests[i], reply.Outcome)
 		l.advise(&p.requests[i], &reply)
 		l.reply(&p.requests[i], reply)
 	}

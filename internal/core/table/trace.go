@@ -56,7 +56,7 @@ func (m *PastMerge) Making() *tampv1.Making {
 		return nil
 	}
 	stored := runstore.ParseMaking(m.making)
-	making := &tampv1.Making{DroppedTombstones: stored.DroppedTombstones, DeletedRows: stored.DeletedRows > 0, DeletedCount: stored.DeletedRows, OutputRows: stored.OutputRows}
+	making := &tampv1.Making{DroppedTombstones: stored.DroppedTombstones, DeletedRows: stored.DeletedRows, DeletedCount: stored.DeletedCount, OutputRows: stored.OutputRows}
 	if fold := new(tampv1.Downsampling); stored.Fold != "" && fold.UnmarshalVT([]byte(stored.Fold)) == nil {
 		making.Fold = fold
 	}

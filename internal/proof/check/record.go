@@ -246,7 +246,6 @@ func (c *Checker) addAdmin(at stamp, e *Admin) {
 	case *Admin_Create:
 		if e.GetTable() != nil {
 			c.seeTable(at, e.GetTable().GetId(), e.GetTable().GetSpec())
-			c.checkCreation(at, request.Create, e.GetTable())
 		}
 	case *Admin_Alter:
 		if n := c.name(request.Alter.GetTable()); request.Alter.GetRemove() == nil {

@@ -264,11 +264,6 @@ func TestEveryCopyOfATableHasTheStateThatTravels(t *testing.T) {
 	states["folded"].reach(r.operator, "t")
 	r.tamp("table", "retain", "t", "100d", "--yes")
 	r.tamp("table", "alter", "t", "--fan-in", "7")
-	template := func(prefix string) []string { // No copy may get anything from one.
-		return []string{"table", "template", "set", prefix, "--weight", "3", "--compression", "zstd", "--retain", "1d", "--window-length", "1h"}
-	}
-	r.tamp(template("t")...)
-	r.tamp(template("copy")...)
 
 	original, clone := r.table("t"), r.spare()
 	want := func(way string, made operator, name string, except func(*tampv1.Table)) {

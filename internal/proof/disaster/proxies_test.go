@@ -117,8 +117,6 @@ func (r *rig) readBehind(p *proxy.Proxy, c *client.Client) {
 	}
 	overview, err := repeated(func() (*tampv1.ClusterStatus, error) { return c.Overview(ctx, p.Address, "") })
 	r.wantAnswer("Overview", err, len(overview.GetShards()) == 1)
-	top, err := repeated(func() (*tampv1.TopResponse, error) { return c.Top(ctx, p.Address, &tampv1.TopRequest{}) })
-	r.wantAnswer("Top", err, len(top.GetShards()) == 1)
 	schema, err := c.GetSchema(ctx, "published")
 	r.wantAnswer("GetSchema", err, schema.SizeVT() > 0)
 	edition, err := c.BeginEdition(ctx, "published")

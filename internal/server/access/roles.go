@@ -77,7 +77,6 @@ var methodRules = map[string]rule{
 	tampv1.Tamp_FindUnknown_FullMethodName:         readers,
 	tampv1.Tamp_Status_FullMethodName:              everyone | inOutage,
 	tampv1.Tamp_Overview_FullMethodName:            readers | inOutage,
-	tampv1.Tamp_Top_FullMethodName:                 readers | inOutage,
 	tampv1.Tamp_CreateTable_FullMethodName:         admins,
 	tampv1.Tamp_AlterTable_FullMethodName:          writers | changes, // The handler lets them only declare columns.
 	tampv1.Tamp_PruneFiles_FullMethodName:          readers,

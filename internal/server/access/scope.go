@@ -59,8 +59,6 @@ func (c *Caller) confine(request any) *tampv1.Refusal {
 		return c.narrow(&r.Prefix)
 	case *tampv1.ListTablesRequest:
 		return c.narrow(&r.Prefix)
-	case *tampv1.TopRequest:
-		return c.narrow(&r.Prefix)
 	case *tampv1.ListOffsetsRequest:
 		return c.narrow(&r.Prefix)
 	case *tampv1.FollowTablesRequest:

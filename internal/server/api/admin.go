@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -52,14 +51,9 @@ func (s *Service) CreateTable(ctx context.Context, req *tampv1.CreateTableReques
 	if _, err := loosen(req.Spec); err != nil {
 		return nil, err
 	}
-	now := time.Now()
-	if table.TemplateOf(req, s.node.Settings()).GetRetention().GetSeconds() != 0 {
-		// A cutoff from a clock that is ahead would refuse rows. This node's own time serves if no other can be had, as the table has none to lose.
-		now, _ = s.Clock.Now(ctx)
-	}
 	// The door may send a command more than once, so every one names the drop that it follows.
 	for droppedID := req.GetDroppedId(); ; {
-		guarded := &tampv1.CreateTableRequest{Spec: req.Spec, DroppedId: new(droppedID), ImportName: req.ImportName, UnixSeconds: now.Unix()}
+		guarded := &tampv1.CreateTableRequest{Spec: req.Spec, DroppedId: new(droppedID), ImportName: req.ImportName}
 		outcome, err := s.command(ctx, &wire.Command{Op: &wire.Command_CreateTable{CreateTable: guarded}})
 		droppedID = outcome.GetRefusal().GetDroppedId()
 		if droppedID == 0 || req.DroppedId != nil {
@@ -178,9 +172,6 @@ func (s *Service) Init(ctx context.Context, req *tampv1.InitRequest) (*tampv1.No
 		if settings.MendAfterMs != nil {
 			return nil, badRequest(errors.New("a member's release has no --mend-after: upgrade it, or leave that setting out"))
 		}
-	}
-	if genesis := req.GetGenesis(); genesis.GetSettings().GetTemplates() != nil && (genesis.GetClonedFrom() == nil || genesis.GetLevel() < wire.Level5) {
-		return nil, badRequest(errors.New("only a clone of this release starts with templates: set them once the cluster runs"))
 	}
 	if err := takeover.CheckGenesis(req.GetGenesis()); err != nil {
 		return nil, statusOfProcedure(ctx, err)

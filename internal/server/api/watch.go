@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/server/overview"
-	"github.com/quarrystone/tamp/internal/server/top"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -26,7 +25,6 @@ const (
 // watch is what a node finds out by itself, whether or not anyone is looking.
 type watch struct {
 	history   overview.History
-	requests  top.OwnRequests
 	startedMs atomic.Uint64
 	// storeTrouble is nil while the store answers.
 	storeTrouble atomic.Pointer[string]
@@ -61,7 +59,6 @@ func (s *Service) Watch(ctx context.Context) {
 
 func (s *Service) takeReadings(ctx context.Context) {
 	for gathered := false; ctx.Err() == nil; {
-		s.watch.requests.Sample()
 		// The members read at the same moments, so that one's reading can stand in for another's.
 		now, period := time.Now(), overview.Period(s.node.Placement())
 		due := now.Truncate(period).Add(period)

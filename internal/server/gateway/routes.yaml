@@ -58,4 +58,3 @@ http:
     - {selector: tamp.v1.Tamp.ListAddresses, get: /v1/addresses}
     - {selector: tamp.v1.Tamp.Status, get: /v1/status}
     - {selector: tamp.v1.Tamp.Overview, get: /v1/overview}
-    - {selector: tamp.v1.Tamp.Top, get: /v1/top}

@@ -1,6 +1,6 @@
-// Package metrics shows a node's status to Prometheus. It keeps nothing.
+// Package metrics shows a node's status to Prometheus. It keeps nothing, so the commit path pays nothing for it.
 //
-// No label names a worker, and only the few busiest tables are named (tables.go), so the number of series is bounded.
+// The only labels are the shard, the format, the build, the resource, the peer and the kind of request, so no number of tables or workers adds a series.
 package metrics
 
 import (
@@ -21,20 +21,19 @@ import (
 // A leader whose loop has been stuck this long has been replaced, and its figures would count twice.
 const maxLeaderAgeMs = 1000
 
-// Handler serves the status, with detail, and the tables' loads that a function returns.
-func Handler(status func() (*tampv1.NodeStatus, Loads)) http.Handler {
+// Handler serves the status, with detail, that a function returns.
+func Handler(status func() *tampv1.NodeStatus) http.Handler {
 	return telemetry.Handler(collector(status))
 }
 
-type collector func() (*tampv1.NodeStatus, Loads)
+type collector func() *tampv1.NodeStatus
 
 // Describe gives nothing, since the series depend on what the node leads.
 func (collector) Describe(chan<- *prometheus.Desc) {}
 
 func (c collector) Collect(out chan<- prometheus.Metric) {
-	status, loads := c()
+	status := c()
 	s := sink{out: out}
-	s.loads(loads)
 	s.node(status)
 	for _, shard := range status.Shards {
 		s := s.with("shard", strconv.Itoa(int(shard.Shard)))
@@ -211,10 +210,8 @@ func (s sink) gauge(name, help string, value float64) {
 	s.out <- prometheus.MustNewConstMetric(s.describe(name, help), prometheus.GaugeValue, value)
 }
 
-func (s sink) counter(name, help string, value uint64) { s.total(name, help, float64(value)) }
-
-func (s sink) total(name, help string, value float64) {
-	s.out <- prometheus.MustNewConstMetric(s.describe(name+"_total", help), prometheus.CounterValue, value)
+func (s sink) counter(name, help string, value uint64) {
+	s.out <- prometheus.MustNewConstMetric(s.describe(name+"_total", help), prometheus.CounterValue, float64(value))
 }
 
 func (s sink) histogram(name, help string, h *tampv1.Histogram) {

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"strings"
 
-	"google.golang.org/protobuf/proto"
-
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -17,11 +15,7 @@ func Confine(node *tampv1.NodeStatus, prefix string) {
 	if node == nil || prefix == "" {
 		return
 	}
-	node.History, node.Settings = nil, confineTemplates(node.Settings, prefix)
-	if templates := node.GetGenesis().GetSettings().GetTemplates(); templates != nil {
-		node.Genesis = proto.CloneOf(node.Genesis)
-		node.Genesis.Settings.Templates = nil // Those with which a clone began.
-	}
+	node.History = nil
 	for _, shard := range slices.Concat(node.Shards, node.Moving) {
 		shard.ReadyFormats, shard.Ready = nil, nil
 		shard.UnreadableTables = slices.DeleteFunc(slices.Clone(shard.UnreadableTables), func(t *tampv1.UnreadableTable) bool { return !strings.HasPrefix(t.Name, prefix) })
@@ -58,16 +52,4 @@ func ConfineHistory(history *tampv1.History, placement *tampv1.Placement) {
 		aboutMember := slices.ContainsFunc(placement.Members, func(m *tampv1.Member) bool { return strings.HasPrefix(e.Text, m.Name+" is ") })
 		return e.Kind != tampv1.EventKind_EVENT_KIND_CHANGE && !aboutMember
 	})
-}
-
-// confineTemplates leaves the templates that a table with the prefix could get. It copies the settings, which are shared.
-func confineTemplates(settings *tampv1.Settings, prefix string) *tampv1.Settings {
-	if settings.GetTemplates() == nil {
-		return settings
-	}
-	settings = proto.CloneOf(settings)
-	settings.Templates.Templates = slices.DeleteFunc(settings.Templates.Templates, func(t *tampv1.Template) bool {
-		return !strings.HasPrefix(t.Prefix, prefix) && !strings.HasPrefix(prefix, t.Prefix)
-	})
-	return settings
 }

@@ -313,9 +313,7 @@ type Settings struct {
 	StoreLeaseMs *uint64 `protobuf:"varint,670,opt,name=store_lease_ms,json=storeLeaseMs,proto3,oneof" json:"store_lease_ms,omitempty"`
 	// How long a member may be dead before its replicas move to spare members. Unset means 5 minutes, and 0 means never.
 	// Configure leaves it as it is unless it is set. From level 5.
-	MendAfterMs *uint64 `protobuf:"varint,671,opt,name=mend_after_ms,json=mendAfterMs,proto3,oneof" json:"mend_after_ms,omitempty"`
-	// Settings for new tables, by the start of their names. Configure replaces the whole list, if it is set. From level 5.
-	Templates     *TemplateList `protobuf:"bytes,672,opt,name=templates,proto3" json:"templates,omitempty"`
+	MendAfterMs   *uint64 `protobuf:"varint,671,opt,name=mend_after_ms,json=mendAfterMs,proto3,oneof" json:"mend_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -474,13 +472,6 @@ func (x *Settings) GetMendAfterMs() uint64 {
 		return *x.MendAfterMs
 	}
 	return 0
-}
-
-func (x *Settings) GetTemplates() *TemplateList {
-	if x != nil {
-		return x.Templates
-	}
-	return nil
 }
 
 // The latest change of the store's endpoint.
@@ -2884,7 +2875,7 @@ var File_proto_tamp_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/tamp/v1/cluster.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x1cproto/tamp/v1/balancer.proto\x1a\x19proto/tamp/v1/chain.proto\x1a\x19proto/tamp/v1/depth.proto\x1a\x1bproto/tamp/v1/history.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x1bproto/tamp/v1/rebuild.proto\x1a\x19proto/tamp/v1/table.proto\x1a\x1cproto/tamp/v1/template.proto\"\x9a\x01\n" +
+	"\x1bproto/tamp/v1/cluster.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x1cproto/tamp/v1/balancer.proto\x1a\x19proto/tamp/v1/chain.proto\x1a\x19proto/tamp/v1/depth.proto\x1a\x1bproto/tamp/v1/history.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x1bproto/tamp/v1/rebuild.proto\x1a\x19proto/tamp/v1/table.proto\"\x9a\x01\n" +
 	"\x05Store\x12\x1a\n" +
 	"\bendpoint\x18\x01 \x01(\tR\bendpoint\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x16\n" +
@@ -2892,7 +2883,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"encryption\x18d \x01(\tR\n" +
 	"encryption\x12%\n" +
-	"\x0eencryption_key\x18e \x01(\tR\rencryptionKey\"\xa7\x06\n" +
+	"\x0eencryption_key\x18e \x01(\tR\rencryptionKey\"\xf1\x05\n" +
 	"\bSettings\x12\x19\n" +
 	"\blease_ms\x18\x01 \x01(\x04R\aleaseMs\x12&\n" +
 	"\x0fdelete_delay_ms\x18\x02 \x01(\x04R\rdeleteDelayMs\x12*\n" +
@@ -2914,8 +2905,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x0fbalancer_paused\x18\x96\x01 \x01(\bH\x00R\x0ebalancerPaused\x88\x01\x01\x12$\n" +
 	"\rsafe_defaults\x18\xd0\x05 \x01(\bR\fsafeDefaults\x12*\n" +
 	"\x0estore_lease_ms\x18\x9e\x05 \x01(\x04H\x01R\fstoreLeaseMs\x88\x01\x01\x12(\n" +
-	"\rmend_after_ms\x18\x9f\x05 \x01(\x04H\x02R\vmendAfterMs\x88\x01\x01\x124\n" +
-	"\ttemplates\x18\xa0\x05 \x01(\v2\x15.tamp.v1.TemplateListR\ttemplatesB\x12\n" +
+	"\rmend_after_ms\x18\x9f\x05 \x01(\x04H\x02R\vmendAfterMs\x88\x01\x01B\x12\n" +
 	"\x10_balancer_pausedB\x11\n" +
 	"\x0f_store_lease_msB\x10\n" +
 	"\x0e_mend_after_msJ\x04\bd\x10g\"\xac\x02\n" +
@@ -3241,73 +3231,71 @@ var file_proto_tamp_v1_cluster_proto_goTypes = []any{
 	(*Finding)(nil),         // 17: tamp.v1.Finding
 	(*ClusterStatus)(nil),   // 18: tamp.v1.ClusterStatus
 	(*MemberStatus)(nil),    // 19: tamp.v1.MemberStatus
-	(*TemplateList)(nil),    // 20: tamp.v1.TemplateList
-	(*Member)(nil),          // 21: tamp.v1.Member
-	(*UnreadableTable)(nil), // 22: tamp.v1.UnreadableTable
-	(*ChainStatus)(nil),     // 23: tamp.v1.ChainStatus
-	(Growth)(0),             // 24: tamp.v1.Growth
-	(*Credential)(nil),      // 25: tamp.v1.Credential
-	(*History)(nil),         // 26: tamp.v1.History
-	(*BalancerStatus)(nil),  // 27: tamp.v1.BalancerStatus
-	(*Placement)(nil),       // 28: tamp.v1.Placement
-	(*Table)(nil),           // 29: tamp.v1.Table
-	(*DeepCell)(nil),        // 30: tamp.v1.DeepCell
-	(*HeldBackTable)(nil),   // 31: tamp.v1.HeldBackTable
+	(*Member)(nil),          // 20: tamp.v1.Member
+	(*UnreadableTable)(nil), // 21: tamp.v1.UnreadableTable
+	(*ChainStatus)(nil),     // 22: tamp.v1.ChainStatus
+	(Growth)(0),             // 23: tamp.v1.Growth
+	(*Credential)(nil),      // 24: tamp.v1.Credential
+	(*History)(nil),         // 25: tamp.v1.History
+	(*BalancerStatus)(nil),  // 26: tamp.v1.BalancerStatus
+	(*Placement)(nil),       // 27: tamp.v1.Placement
+	(*Table)(nil),           // 28: tamp.v1.Table
+	(*DeepCell)(nil),        // 29: tamp.v1.DeepCell
+	(*HeldBackTable)(nil),   // 30: tamp.v1.HeldBackTable
 }
 var file_proto_tamp_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: tamp.v1.Settings.store:type_name -> tamp.v1.Store
 	5,  // 1: tamp.v1.Settings.blocked:type_name -> tamp.v1.BuildList
 	4,  // 2: tamp.v1.Settings.store_move:type_name -> tamp.v1.StoreMove
-	20, // 3: tamp.v1.Settings.templates:type_name -> tamp.v1.TemplateList
-	21, // 4: tamp.v1.Genesis.members:type_name -> tamp.v1.Member
-	3,  // 5: tamp.v1.Genesis.settings:type_name -> tamp.v1.Settings
-	7,  // 6: tamp.v1.Genesis.cloned_from:type_name -> tamp.v1.Parent
-	0,  // 7: tamp.v1.ShardStatus.state:type_name -> tamp.v1.ReplicaState
-	22, // 8: tamp.v1.ShardStatus.unreadable_tables:type_name -> tamp.v1.UnreadableTable
-	23, // 9: tamp.v1.ShardStatus.chain:type_name -> tamp.v1.ChainStatus
-	7,  // 10: tamp.v1.ShardStatus.cloned_from:type_name -> tamp.v1.Parent
-	9,  // 11: tamp.v1.ShardStatus.ready:type_name -> tamp.v1.ReadyWork
-	24, // 12: tamp.v1.ShardStatus.finished_growth:type_name -> tamp.v1.Growth
-	6,  // 13: tamp.v1.NodeStatus.genesis:type_name -> tamp.v1.Genesis
-	25, // 14: tamp.v1.NodeStatus.caller:type_name -> tamp.v1.Credential
-	3,  // 15: tamp.v1.NodeStatus.settings:type_name -> tamp.v1.Settings
-	8,  // 16: tamp.v1.NodeStatus.shards:type_name -> tamp.v1.ShardStatus
-	26, // 17: tamp.v1.NodeStatus.history:type_name -> tamp.v1.History
-	12, // 18: tamp.v1.NodeStatus.detail:type_name -> tamp.v1.NodeDetail
-	11, // 19: tamp.v1.NodeStatus.resources:type_name -> tamp.v1.Resource
-	27, // 20: tamp.v1.NodeStatus.balancer:type_name -> tamp.v1.BalancerStatus
-	28, // 21: tamp.v1.NodeStatus.placement:type_name -> tamp.v1.Placement
-	8,  // 22: tamp.v1.NodeStatus.moving:type_name -> tamp.v1.ShardStatus
-	15, // 23: tamp.v1.NodeDetail.workers:type_name -> tamp.v1.Worker
-	29, // 24: tamp.v1.NodeDetail.worst_tables:type_name -> tamp.v1.Table
-	14, // 25: tamp.v1.NodeDetail.commit_seconds:type_name -> tamp.v1.Histogram
-	14, // 26: tamp.v1.NodeDetail.start_delay_seconds:type_name -> tamp.v1.Histogram
-	14, // 27: tamp.v1.NodeDetail.batch_commands:type_name -> tamp.v1.Histogram
-	16, // 28: tamp.v1.NodeDetail.diagnosis:type_name -> tamp.v1.Diagnosis
-	13, // 29: tamp.v1.NodeDetail.backlogs:type_name -> tamp.v1.Backlog
-	30, // 30: tamp.v1.NodeDetail.deep_cells:type_name -> tamp.v1.DeepCell
-	31, // 31: tamp.v1.NodeDetail.held_back_tables:type_name -> tamp.v1.HeldBackTable
-	29, // 32: tamp.v1.Diagnosis.table:type_name -> tamp.v1.Table
-	17, // 33: tamp.v1.Diagnosis.findings:type_name -> tamp.v1.Finding
-	1,  // 34: tamp.v1.Finding.kind:type_name -> tamp.v1.FindingKind
-	6,  // 35: tamp.v1.ClusterStatus.genesis:type_name -> tamp.v1.Genesis
-	19, // 36: tamp.v1.ClusterStatus.members:type_name -> tamp.v1.MemberStatus
-	28, // 37: tamp.v1.ClusterStatus.placement:type_name -> tamp.v1.Placement
-	8,  // 38: tamp.v1.ClusterStatus.shards:type_name -> tamp.v1.ShardStatus
-	8,  // 39: tamp.v1.ClusterStatus.totals:type_name -> tamp.v1.ShardStatus
-	15, // 40: tamp.v1.ClusterStatus.workers:type_name -> tamp.v1.Worker
-	29, // 41: tamp.v1.ClusterStatus.worst_tables:type_name -> tamp.v1.Table
-	30, // 42: tamp.v1.ClusterStatus.deep_cells:type_name -> tamp.v1.DeepCell
-	31, // 43: tamp.v1.ClusterStatus.held_back_tables:type_name -> tamp.v1.HeldBackTable
-	26, // 44: tamp.v1.ClusterStatus.history:type_name -> tamp.v1.History
-	16, // 45: tamp.v1.ClusterStatus.diagnosis:type_name -> tamp.v1.Diagnosis
-	27, // 46: tamp.v1.ClusterStatus.balancer:type_name -> tamp.v1.BalancerStatus
-	10, // 47: tamp.v1.MemberStatus.status:type_name -> tamp.v1.NodeStatus
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	20, // 3: tamp.v1.Genesis.members:type_name -> tamp.v1.Member
+	3,  // 4: tamp.v1.Genesis.settings:type_name -> tamp.v1.Settings
+	7,  // 5: tamp.v1.Genesis.cloned_from:type_name -> tamp.v1.Parent
+	0,  // 6: tamp.v1.ShardStatus.state:type_name -> tamp.v1.ReplicaState
+	21, // 7: tamp.v1.ShardStatus.unreadable_tables:type_name -> tamp.v1.UnreadableTable
+	22, // 8: tamp.v1.ShardStatus.chain:type_name -> tamp.v1.ChainStatus
+	7,  // 9: tamp.v1.ShardStatus.cloned_from:type_name -> tamp.v1.Parent
+	9,  // 10: tamp.v1.ShardStatus.ready:type_name -> tamp.v1.ReadyWork
+	23, // 11: tamp.v1.ShardStatus.finished_growth:type_name -> tamp.v1.Growth
+	6,  // 12: tamp.v1.NodeStatus.genesis:type_name -> tamp.v1.Genesis
+	24, // 13: tamp.v1.NodeStatus.caller:type_name -> tamp.v1.Credential
+	3,  // 14: tamp.v1.NodeStatus.settings:type_name -> tamp.v1.Settings
+	8,  // 15: tamp.v1.NodeStatus.shards:type_name -> tamp.v1.ShardStatus
+	25, // 16: tamp.v1.NodeStatus.history:type_name -> tamp.v1.History
+	12, // 17: tamp.v1.NodeStatus.detail:type_name -> tamp.v1.NodeDetail
+	11, // 18: tamp.v1.NodeStatus.resources:type_name -> tamp.v1.Resource
+	26, // 19: tamp.v1.NodeStatus.balancer:type_name -> tamp.v1.BalancerStatus
+	27, // 20: tamp.v1.NodeStatus.placement:type_name -> tamp.v1.Placement
+	8,  // 21: tamp.v1.NodeStatus.moving:type_name -> tamp.v1.ShardStatus
+	15, // 22: tamp.v1.NodeDetail.workers:type_name -> tamp.v1.Worker
+	28, // 23: tamp.v1.NodeDetail.worst_tables:type_name -> tamp.v1.Table
+	14, // 24: tamp.v1.NodeDetail.commit_seconds:type_name -> tamp.v1.Histogram
+	14, // 25: tamp.v1.NodeDetail.start_delay_seconds:type_name -> tamp.v1.Histogram
+	14, // 26: tamp.v1.NodeDetail.batch_commands:type_name -> tamp.v1.Histogram
+	16, // 27: tamp.v1.NodeDetail.diagnosis:type_name -> tamp.v1.Diagnosis
+	13, // 28: tamp.v1.NodeDetail.backlogs:type_name -> tamp.v1.Backlog
+	29, // 29: tamp.v1.NodeDetail.deep_cells:type_name -> tamp.v1.DeepCell
+	30, // 30: tamp.v1.NodeDetail.held_back_tables:type_name -> tamp.v1.HeldBackTable
+	28, // 31: tamp.v1.Diagnosis.table:type_name -> tamp.v1.Table
+	17, // 32: tamp.v1.Diagnosis.findings:type_name -> tamp.v1.Finding
+	1,  // 33: tamp.v1.Finding.kind:type_name -> tamp.v1.FindingKind
+	6,  // 34: tamp.v1.ClusterStatus.genesis:type_name -> tamp.v1.Genesis
+	19, // 35: tamp.v1.ClusterStatus.members:type_name -> tamp.v1.MemberStatus
+	27, // 36: tamp.v1.ClusterStatus.placement:type_name -> tamp.v1.Placement
+	8,  // 37: tamp.v1.ClusterStatus.shards:type_name -> tamp.v1.ShardStatus
+	8,  // 38: tamp.v1.ClusterStatus.totals:type_name -> tamp.v1.ShardStatus
+	15, // 39: tamp.v1.ClusterStatus.workers:type_name -> tamp.v1.Worker
+	28, // 40: tamp.v1.ClusterStatus.worst_tables:type_name -> tamp.v1.Table
+	29, // 41: tamp.v1.ClusterStatus.deep_cells:type_name -> tamp.v1.DeepCell
+	30, // 42: tamp.v1.ClusterStatus.held_back_tables:type_name -> tamp.v1.HeldBackTable
+	25, // 43: tamp.v1.ClusterStatus.history:type_name -> tamp.v1.History
+	16, // 44: tamp.v1.ClusterStatus.diagnosis:type_name -> tamp.v1.Diagnosis
+	26, // 45: tamp.v1.ClusterStatus.balancer:type_name -> tamp.v1.BalancerStatus
+	10, // 46: tamp.v1.MemberStatus.status:type_name -> tamp.v1.NodeStatus
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_cluster_proto_init() }
@@ -3323,7 +3311,6 @@ func file_proto_tamp_v1_cluster_proto_init() {
 	file_proto_tamp_v1_placement_proto_init()
 	file_proto_tamp_v1_rebuild_proto_init()
 	file_proto_tamp_v1_table_proto_init()
-	file_proto_tamp_v1_template_proto_init()
 	file_proto_tamp_v1_cluster_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

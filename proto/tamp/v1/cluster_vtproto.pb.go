@@ -134,18 +134,6 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
-	if m.Templates != nil {
-		size, err := m.Templates.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x2a
-		i--
-		dAtA[i] = 0x82
-	}
 	if m.MendAfterMs != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MendAfterMs))
 		i--
@@ -2677,10 +2665,6 @@ func (m *Settings) SizeVT() (n int) {
 	if m.MendAfterMs != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.MendAfterMs))
 	}
-	if m.Templates != nil {
-		l = m.Templates.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	if m.SafeDefaults {
 		n += 3
 	}
@@ -4259,42 +4243,6 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MendAfterMs = &v
-		case 672:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Templates", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Templates == nil {
-				m.Templates = &TemplateList{}
-			}
-			if err := m.Templates.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 720:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SafeDefaults", wireType)

@@ -356,7 +356,7 @@ type Making struct {
 	Fold *Downsampling `protobuf:"bytes,3,opt,name=fold,proto3" json:"fold,omitempty"`
 	// The row count of each output in key order, if there are several.
 	OutputRows []uint64 `protobuf:"varint,4,rep,packed,name=output_rows,json=outputRows,proto3" json:"output_rows,omitempty"`
-	// How many rows its deletions removed.
+	// How many rows its deletions removed, and which deletions those were. A record from before level 6 has neither.
 	DeletedCount  uint64          `protobuf:"varint,5,opt,name=deleted_count,json=deletedCount,proto3" json:"deleted_count,omitempty"`
 	Deletions     []*PastDeletion `protobuf:"bytes,6,rep,name=deletions,proto3" json:"deletions,omitempty"`
 	unknownFields protoimpl.UnknownFields

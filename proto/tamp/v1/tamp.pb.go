@@ -1478,9 +1478,7 @@ type CreateTableRequest struct {
 	// Once a dropped table is forgotten, its id is the right one for other names too.
 	DroppedId *uint64 `protobuf:"varint,2,opt,name=dropped_id,json=droppedId,proto3,oneof" json:"dropped_id,omitempty"`
 	// A table that this request makes starts part-way through the import of this name, so nothing reads or writes it until that ends.
-	ImportName string `protobuf:"bytes,3,opt,name=import_name,json=importName,proto3" json:"import_name,omitempty"`
-	// Set by Tamp: the time from which a template's retention counts.
-	UnixSeconds   int64 `protobuf:"varint,672,opt,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
+	ImportName    string `protobuf:"bytes,3,opt,name=import_name,json=importName,proto3" json:"import_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1534,13 +1532,6 @@ func (x *CreateTableRequest) GetImportName() string {
 		return x.ImportName
 	}
 	return ""
-}
-
-func (x *CreateTableRequest) GetUnixSeconds() int64 {
-	if x != nil {
-		return x.UnixSeconds
-	}
-	return 0
 }
 
 // What is unset or zero stays as it is.
@@ -2975,7 +2966,7 @@ var File_proto_tamp_v1_tamp_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\n" +
-	"\x18proto/tamp/v1/tamp.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1aproto/tamp/v1/backup.proto\x1a\x19proto/tamp/v1/check.proto\x1a\x19proto/tamp/v1/clone.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x1cproto/tamp/v1/deletion.proto\x1a proto/tamp/v1/downsampling.proto\x1a\x1bproto/tamp/v1/iceberg.proto\x1a\x18proto/tamp/v1/join.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1bproto/tamp/v1/offsets.proto\x1a\x18proto/tamp/v1/once.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x1dproto/tamp/v1/predicate.proto\x1a\x19proto/tamp/v1/prune.proto\x1a\x1bproto/tamp/v1/rebuild.proto\x1a\x1cproto/tamp/v1/recovery.proto\x1a\x1bproto/tamp/v1/salvage.proto\x1a\x1aproto/tamp/v1/schema.proto\x1a\x19proto/tamp/v1/table.proto\x1a\x17proto/tamp/v1/top.proto\"O\n" +
+	"\x18proto/tamp/v1/tamp.proto\x12\atamp.v1\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1aproto/tamp/v1/backup.proto\x1a\x19proto/tamp/v1/check.proto\x1a\x19proto/tamp/v1/clone.proto\x1a\x1bproto/tamp/v1/cluster.proto\x1a\x1cproto/tamp/v1/deletion.proto\x1a proto/tamp/v1/downsampling.proto\x1a\x1bproto/tamp/v1/iceberg.proto\x1a\x18proto/tamp/v1/join.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1bproto/tamp/v1/offsets.proto\x1a\x18proto/tamp/v1/once.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x1dproto/tamp/v1/predicate.proto\x1a\x19proto/tamp/v1/prune.proto\x1a\x1bproto/tamp/v1/rebuild.proto\x1a\x1cproto/tamp/v1/recovery.proto\x1a\x1bproto/tamp/v1/salvage.proto\x1a\x1aproto/tamp/v1/schema.proto\x1a\x19proto/tamp/v1/table.proto\"O\n" +
 	"\x0eSessionRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12#\n" +
 	"\x05calls\x18\x02 \x03(\v2\r.tamp.v1.CallR\x05calls\"\xa3\x01\n" +
@@ -3098,14 +3089,13 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12'\n" +
 	"\x06sketch\x18\x03 \x01(\v2\x0f.tamp.v1.SketchR\x06sketch\x12\x1d\n" +
 	"\n" +
-	"dropped_id\x18\x04 \x01(\x04R\tdroppedId\"\xb4\x01\n" +
+	"dropped_id\x18\x04 \x01(\x04R\tdroppedId\"\x90\x01\n" +
 	"\x12CreateTableRequest\x12&\n" +
 	"\x04spec\x18\x01 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\"\n" +
 	"\n" +
 	"dropped_id\x18\x02 \x01(\x04H\x00R\tdroppedId\x88\x01\x01\x12\x1f\n" +
 	"\vimport_name\x18\x03 \x01(\tR\n" +
-	"importName\x12\"\n" +
-	"\funix_seconds\x18\xa0\x05 \x01(\x03R\vunixSecondsB\r\n" +
+	"importNameB\r\n" +
 	"\v_dropped_id\"\xbe\a\n" +
 	"\x11AlterTableRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12'\n" +
@@ -3221,7 +3211,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x11JOB_STATE_RUNNING\x10\x01\x12\x15\n" +
 	"\x11JOB_STATE_WAITING\x10\x02\x12\x19\n" +
 	"\x15JOB_STATE_QUARANTINED\x10\x03\x12\x17\n" +
-	"\x13JOB_STATE_SUSPECTED\x10\x042\xf9\x1c\n" +
+	"\x13JOB_STATE_SUSPECTED\x10\x042\xc7\x1c\n" +
 	"\x04Tamp\x12@\n" +
 	"\aSession\x12\x17.tamp.v1.SessionRequest\x1a\x18.tamp.v1.SessionResponse(\x010\x01\x12:\n" +
 	"\vBeginIngest\x12\x1b.tamp.v1.BeginIngestRequest\x1a\x0e.tamp.v1.Lease\x12*\n" +
@@ -3287,8 +3277,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\vRemoveNodes\x12\x1b.tamp.v1.RemoveNodesRequest\x1a\x12.tamp.v1.Placement\x12D\n" +
 	"\rListAddresses\x12\x1d.tamp.v1.ListAddressesRequest\x1a\x14.tamp.v1.AddressList\x125\n" +
 	"\x06Status\x12\x16.tamp.v1.StatusRequest\x1a\x13.tamp.v1.NodeStatus\x12<\n" +
-	"\bOverview\x12\x18.tamp.v1.OverviewRequest\x1a\x16.tamp.v1.ClusterStatus\x120\n" +
-	"\x03Top\x12\x13.tamp.v1.TopRequest\x1a\x14.tamp.v1.TopResponseB2Z0github.com/quarrystone/tamp/proto/tamp/v1;tampv1b\x06proto3"
+	"\bOverview\x12\x18.tamp.v1.OverviewRequest\x1a\x16.tamp.v1.ClusterStatusB2Z0github.com/quarrystone/tamp/proto/tamp/v1;tampv1b\x06proto3"
 
 var (
 	file_proto_tamp_v1_tamp_proto_rawDescOnce sync.Once
@@ -3402,33 +3391,31 @@ var file_proto_tamp_v1_tamp_proto_goTypes = []any{
 	(*AddNodesRequest)(nil),         // 94: tamp.v1.AddNodesRequest
 	(*RemoveNodesRequest)(nil),      // 95: tamp.v1.RemoveNodesRequest
 	(*ListAddressesRequest)(nil),    // 96: tamp.v1.ListAddressesRequest
-	(*TopRequest)(nil),              // 97: tamp.v1.TopRequest
-	(*CheckOutputsResponse)(nil),    // 98: tamp.v1.CheckOutputsResponse
-	(*Edition)(nil),                 // 99: tamp.v1.Edition
-	(*ListOffsetsResponse)(nil),     // 100: tamp.v1.ListOffsetsResponse
-	(*TableSchema)(nil),             // 101: tamp.v1.TableSchema
-	(*PruneFilesResponse)(nil),      // 102: tamp.v1.PruneFilesResponse
-	(*Deletion)(nil),                // 103: tamp.v1.Deletion
-	(*DeletionList)(nil),            // 104: tamp.v1.DeletionList
-	(*FileTrace)(nil),               // 105: tamp.v1.FileTrace
-	(*ImportResponse)(nil),          // 106: tamp.v1.ImportResponse
-	(*Unneeded)(nil),                // 107: tamp.v1.Unneeded
-	(*SubmitJobResponse)(nil),       // 108: tamp.v1.SubmitJobResponse
-	(*Credential)(nil),              // 109: tamp.v1.Credential
-	(*CredentialList)(nil),          // 110: tamp.v1.CredentialList
-	(*Backup)(nil),                  // 111: tamp.v1.Backup
-	(*HeldBackups)(nil),             // 112: tamp.v1.HeldBackups
-	(*NodeStatus)(nil),              // 113: tamp.v1.NodeStatus
-	(*TakeoverReport)(nil),          // 114: tamp.v1.TakeoverReport
-	(*RestorePlan)(nil),             // 115: tamp.v1.RestorePlan
-	(*ClonePlan)(nil),               // 116: tamp.v1.ClonePlan
-	(*SalvageReport)(nil),           // 117: tamp.v1.SalvageReport
-	(*EarlierUploads)(nil),          // 118: tamp.v1.EarlierUploads
-	(*StoreCheck)(nil),              // 119: tamp.v1.StoreCheck
-	(*Placement)(nil),               // 120: tamp.v1.Placement
-	(*AddressList)(nil),             // 121: tamp.v1.AddressList
-	(*ClusterStatus)(nil),           // 122: tamp.v1.ClusterStatus
-	(*TopResponse)(nil),             // 123: tamp.v1.TopResponse
+	(*CheckOutputsResponse)(nil),    // 97: tamp.v1.CheckOutputsResponse
+	(*Edition)(nil),                 // 98: tamp.v1.Edition
+	(*ListOffsetsResponse)(nil),     // 99: tamp.v1.ListOffsetsResponse
+	(*TableSchema)(nil),             // 100: tamp.v1.TableSchema
+	(*PruneFilesResponse)(nil),      // 101: tamp.v1.PruneFilesResponse
+	(*Deletion)(nil),                // 102: tamp.v1.Deletion
+	(*DeletionList)(nil),            // 103: tamp.v1.DeletionList
+	(*FileTrace)(nil),               // 104: tamp.v1.FileTrace
+	(*ImportResponse)(nil),          // 105: tamp.v1.ImportResponse
+	(*Unneeded)(nil),                // 106: tamp.v1.Unneeded
+	(*SubmitJobResponse)(nil),       // 107: tamp.v1.SubmitJobResponse
+	(*Credential)(nil),              // 108: tamp.v1.Credential
+	(*CredentialList)(nil),          // 109: tamp.v1.CredentialList
+	(*Backup)(nil),                  // 110: tamp.v1.Backup
+	(*HeldBackups)(nil),             // 111: tamp.v1.HeldBackups
+	(*NodeStatus)(nil),              // 112: tamp.v1.NodeStatus
+	(*TakeoverReport)(nil),          // 113: tamp.v1.TakeoverReport
+	(*RestorePlan)(nil),             // 114: tamp.v1.RestorePlan
+	(*ClonePlan)(nil),               // 115: tamp.v1.ClonePlan
+	(*SalvageReport)(nil),           // 116: tamp.v1.SalvageReport
+	(*EarlierUploads)(nil),          // 117: tamp.v1.EarlierUploads
+	(*StoreCheck)(nil),              // 118: tamp.v1.StoreCheck
+	(*Placement)(nil),               // 119: tamp.v1.Placement
+	(*AddressList)(nil),             // 120: tamp.v1.AddressList
+	(*ClusterStatus)(nil),           // 121: tamp.v1.ClusterStatus
 }
 var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	3,   // 0: tamp.v1.SessionRequest.calls:type_name -> tamp.v1.Call
@@ -3533,67 +3520,65 @@ var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	96,  // 99: tamp.v1.Tamp.ListAddresses:input_type -> tamp.v1.ListAddressesRequest
 	35,  // 100: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
 	36,  // 101: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
-	97,  // 102: tamp.v1.Tamp.Top:input_type -> tamp.v1.TopRequest
-	2,   // 103: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
-	45,  // 104: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
-	45,  // 105: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
-	45,  // 106: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
-	46,  // 107: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
-	46,  // 108: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
-	46,  // 109: tamp.v1.Tamp.ClaimKey:output_type -> tamp.v1.Verdict
-	46,  // 110: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
-	6,   // 111: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
-	98,  // 112: tamp.v1.Tamp.CheckOutputs:output_type -> tamp.v1.CheckOutputsResponse
-	8,   // 113: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
-	8,   // 114: tamp.v1.Tamp.ListMany:output_type -> tamp.v1.Listing
-	10,  // 115: tamp.v1.Tamp.FollowTables:output_type -> tamp.v1.FollowTablesResponse
-	99,  // 116: tamp.v1.Tamp.BeginEdition:output_type -> tamp.v1.Edition
-	15,  // 117: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
-	100, // 118: tamp.v1.Tamp.ListOffsets:output_type -> tamp.v1.ListOffsetsResponse
-	49,  // 119: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
-	49,  // 120: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
-	101, // 121: tamp.v1.Tamp.GetSchema:output_type -> tamp.v1.TableSchema
-	102, // 122: tamp.v1.Tamp.PruneFiles:output_type -> tamp.v1.PruneFilesResponse
-	101, // 123: tamp.v1.Tamp.DeclareSchema:output_type -> tamp.v1.TableSchema
-	103, // 124: tamp.v1.Tamp.DeleteRows:output_type -> tamp.v1.Deletion
-	104, // 125: tamp.v1.Tamp.ListDeletions:output_type -> tamp.v1.DeletionList
-	103, // 126: tamp.v1.Tamp.CancelDeletion:output_type -> tamp.v1.Deletion
-	49,  // 127: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
-	21,  // 128: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
-	24,  // 129: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
-	49,  // 130: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
-	29,  // 131: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
-	105, // 132: tamp.v1.Tamp.TraceFile:output_type -> tamp.v1.FileTrace
-	27,  // 133: tamp.v1.Tamp.FindObject:output_type -> tamp.v1.FindObjectResponse
-	106, // 134: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
-	107, // 135: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
-	49,  // 136: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
-	108, // 137: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
-	109, // 138: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
-	109, // 139: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
-	110, // 140: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
-	111, // 141: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
-	112, // 142: tamp.v1.Tamp.ListHeldBackups:output_type -> tamp.v1.HeldBackups
-	111, // 143: tamp.v1.Tamp.KeepBackup:output_type -> tamp.v1.Backup
-	111, // 144: tamp.v1.Tamp.DeleteBackup:output_type -> tamp.v1.Backup
-	113, // 145: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
-	64,  // 146: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
-	32,  // 147: tamp.v1.Tamp.FinishUpgrade:output_type -> tamp.v1.FinishUpgradeResponse
-	113, // 148: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
-	114, // 149: tamp.v1.Tamp.Takeover:output_type -> tamp.v1.TakeoverReport
-	115, // 150: tamp.v1.Tamp.CheckRestore:output_type -> tamp.v1.RestorePlan
-	116, // 151: tamp.v1.Tamp.CheckClone:output_type -> tamp.v1.ClonePlan
-	117, // 152: tamp.v1.Tamp.Salvage:output_type -> tamp.v1.SalvageReport
-	118, // 153: tamp.v1.Tamp.CountEarlierUploads:output_type -> tamp.v1.EarlierUploads
-	119, // 154: tamp.v1.Tamp.CheckStore:output_type -> tamp.v1.StoreCheck
-	120, // 155: tamp.v1.Tamp.AddNodes:output_type -> tamp.v1.Placement
-	120, // 156: tamp.v1.Tamp.RemoveNodes:output_type -> tamp.v1.Placement
-	121, // 157: tamp.v1.Tamp.ListAddresses:output_type -> tamp.v1.AddressList
-	113, // 158: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
-	122, // 159: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
-	123, // 160: tamp.v1.Tamp.Top:output_type -> tamp.v1.TopResponse
-	103, // [103:161] is the sub-list for method output_type
-	45,  // [45:103] is the sub-list for method input_type
+	2,   // 102: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
+	45,  // 103: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
+	45,  // 104: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
+	45,  // 105: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
+	46,  // 106: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
+	46,  // 107: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
+	46,  // 108: tamp.v1.Tamp.ClaimKey:output_type -> tamp.v1.Verdict
+	46,  // 109: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
+	6,   // 110: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
+	97,  // 111: tamp.v1.Tamp.CheckOutputs:output_type -> tamp.v1.CheckOutputsResponse
+	8,   // 112: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
+	8,   // 113: tamp.v1.Tamp.ListMany:output_type -> tamp.v1.Listing
+	10,  // 114: tamp.v1.Tamp.FollowTables:output_type -> tamp.v1.FollowTablesResponse
+	98,  // 115: tamp.v1.Tamp.BeginEdition:output_type -> tamp.v1.Edition
+	15,  // 116: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
+	99,  // 117: tamp.v1.Tamp.ListOffsets:output_type -> tamp.v1.ListOffsetsResponse
+	49,  // 118: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
+	49,  // 119: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
+	100, // 120: tamp.v1.Tamp.GetSchema:output_type -> tamp.v1.TableSchema
+	101, // 121: tamp.v1.Tamp.PruneFiles:output_type -> tamp.v1.PruneFilesResponse
+	100, // 122: tamp.v1.Tamp.DeclareSchema:output_type -> tamp.v1.TableSchema
+	102, // 123: tamp.v1.Tamp.DeleteRows:output_type -> tamp.v1.Deletion
+	103, // 124: tamp.v1.Tamp.ListDeletions:output_type -> tamp.v1.DeletionList
+	102, // 125: tamp.v1.Tamp.CancelDeletion:output_type -> tamp.v1.Deletion
+	49,  // 126: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
+	21,  // 127: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
+	24,  // 128: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
+	49,  // 129: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
+	29,  // 130: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
+	104, // 131: tamp.v1.Tamp.TraceFile:output_type -> tamp.v1.FileTrace
+	27,  // 132: tamp.v1.Tamp.FindObject:output_type -> tamp.v1.FindObjectResponse
+	105, // 133: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
+	106, // 134: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
+	49,  // 135: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
+	107, // 136: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
+	108, // 137: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
+	108, // 138: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
+	109, // 139: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
+	110, // 140: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
+	111, // 141: tamp.v1.Tamp.ListHeldBackups:output_type -> tamp.v1.HeldBackups
+	110, // 142: tamp.v1.Tamp.KeepBackup:output_type -> tamp.v1.Backup
+	110, // 143: tamp.v1.Tamp.DeleteBackup:output_type -> tamp.v1.Backup
+	112, // 144: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
+	64,  // 145: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
+	32,  // 146: tamp.v1.Tamp.FinishUpgrade:output_type -> tamp.v1.FinishUpgradeResponse
+	112, // 147: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
+	113, // 148: tamp.v1.Tamp.Takeover:output_type -> tamp.v1.TakeoverReport
+	114, // 149: tamp.v1.Tamp.CheckRestore:output_type -> tamp.v1.RestorePlan
+	115, // 150: tamp.v1.Tamp.CheckClone:output_type -> tamp.v1.ClonePlan
+	116, // 151: tamp.v1.Tamp.Salvage:output_type -> tamp.v1.SalvageReport
+	117, // 152: tamp.v1.Tamp.CountEarlierUploads:output_type -> tamp.v1.EarlierUploads
+	118, // 153: tamp.v1.Tamp.CheckStore:output_type -> tamp.v1.StoreCheck
+	119, // 154: tamp.v1.Tamp.AddNodes:output_type -> tamp.v1.Placement
+	119, // 155: tamp.v1.Tamp.RemoveNodes:output_type -> tamp.v1.Placement
+	120, // 156: tamp.v1.Tamp.ListAddresses:output_type -> tamp.v1.AddressList
+	112, // 157: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
+	121, // 158: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
+	102, // [102:159] is the sub-list for method output_type
+	45,  // [45:102] is the sub-list for method input_type
 	45,  // [45:45] is the sub-list for extension type_name
 	45,  // [45:45] is the sub-list for extension extendee
 	0,   // [0:45] is the sub-list for field type_name
@@ -3625,7 +3610,6 @@ func file_proto_tamp_v1_tamp_proto_init() {
 	file_proto_tamp_v1_salvage_proto_init()
 	file_proto_tamp_v1_schema_proto_init()
 	file_proto_tamp_v1_table_proto_init()
-	file_proto_tamp_v1_top_proto_init()
 	file_proto_tamp_v1_tamp_proto_msgTypes[2].OneofWrappers = []any{
 		(*Call_BeginIngest)(nil),
 		(*Call_Pin)(nil),

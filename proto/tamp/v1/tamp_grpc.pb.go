@@ -76,7 +76,6 @@ const (
 	Tamp_ListAddresses_FullMethodName       = "/tamp.v1.Tamp/ListAddresses"
 	Tamp_Status_FullMethodName              = "/tamp.v1.Tamp/Status"
 	Tamp_Overview_FullMethodName            = "/tamp.v1.Tamp/Overview"
-	Tamp_Top_FullMethodName                 = "/tamp.v1.Tamp/Top"
 )
 
 // TampClient is the client API for Tamp service.
@@ -114,8 +113,7 @@ type TampClient interface {
 	GetTable(ctx context.Context, in *GetTableRequest, opts ...grpc.CallOption) (*GetTableResponse, error)
 	// Gives a producer's offset, or its sequence, in every table. It includes everything acknowledged before the call.
 	ListOffsets(ctx context.Context, in *ListOffsetsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ListOffsetsResponse], error)
-	// Succeeds if the table exists with this spec, so a retry is safe. From level 5, only the fields of the policy that are set are compared.
-	// A new table takes the others, and its retention, from its Template, if it has one.
+	// Succeeds if the table exists with this very spec, so a retry is safe.
 	CreateTable(ctx context.Context, in *CreateTableRequest, opts ...grpc.CallOption) (*Table, error)
 	AlterTable(ctx context.Context, in *AlterTableRequest, opts ...grpc.CallOption) (*Table, error)
 	// These two are for Parquet tables.
@@ -187,8 +185,6 @@ type TampClient interface {
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*NodeStatus, error)
 	// Asks every member for its status, and joins the answers. It needs no quorum, and waits up to 1 s for a silent member.
 	Overview(ctx context.Context, in *OverviewRequest, opts ...grpc.CallOption) (*ClusterStatus, error)
-	// Lists the busiest or costliest tables. Like Overview it needs no quorum, and says which shards it leaves out.
-	Top(ctx context.Context, in *TopRequest, opts ...grpc.CallOption) (*TopResponse, error)
 }
 
 type tampClient struct {
@@ -823,16 +819,6 @@ func (c *tampClient) Overview(ctx context.Context, in *OverviewRequest, opts ...
 	return out, nil
 }
 
-func (c *tampClient) Top(ctx context.Context, in *TopRequest, opts ...grpc.CallOption) (*TopResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(TopResponse)
-	err := c.cc.Invoke(ctx, Tamp_Top_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 // TampServer is the server API for Tamp service.
 // All implementations must embed UnimplementedTampServer
 // for forward compatibility.
@@ -868,8 +854,7 @@ type TampServer interface {
 	GetTable(context.Context, *GetTableRequest) (*GetTableResponse, error)
 	// Gives a producer's offset, or its sequence, in every table. It includes everything acknowledged before the call.
 	ListOffsets(*ListOffsetsRequest, grpc.ServerStreamingServer[ListOffsetsResponse]) error
-	// Succeeds if the table exists with this spec, so a retry is safe. From level 5, only the fields of the policy that are set are compared.
-	// A new table takes the others, and its retention, from its Template, if it has one.
+	// Succeeds if the table exists with this very spec, so a retry is safe.
 	CreateTable(context.Context, *CreateTableRequest) (*Table, error)
 	AlterTable(context.Context, *AlterTableRequest) (*Table, error)
 	// These two are for Parquet tables.
@@ -941,8 +926,6 @@ type TampServer interface {
 	Status(context.Context, *StatusRequest) (*NodeStatus, error)
 	// Asks every member for its status, and joins the answers. It needs no quorum, and waits up to 1 s for a silent member.
 	Overview(context.Context, *OverviewRequest) (*ClusterStatus, error)
-	// Lists the busiest or costliest tables. Like Overview it needs no quorum, and says which shards it leaves out.
-	Top(context.Context, *TopRequest) (*TopResponse, error)
 	mustEmbedUnimplementedTampServer()
 }
 
@@ -1123,9 +1106,6 @@ func (UnimplementedTampServer) Status(context.Context, *StatusRequest) (*NodeSta
 }
 func (UnimplementedTampServer) Overview(context.Context, *OverviewRequest) (*ClusterStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method Overview not implemented")
-}
-func (UnimplementedTampServer) Top(context.Context, *TopRequest) (*TopResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method Top not implemented")
 }
 func (UnimplementedTampServer) mustEmbedUnimplementedTampServer() {}
 func (UnimplementedTampServer) testEmbeddedByValue()              {}
@@ -2106,24 +2086,6 @@ func _Tamp_Overview_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Tamp_Top_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(TopRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(TampServer).Top(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Tamp_Top_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(TampServer).Top(ctx, req.(*TopRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 // Tamp_ServiceDesc is the grpc.ServiceDesc for Tamp service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -2326,10 +2288,6 @@ var Tamp_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Overview",
 			Handler:    _Tamp_Overview_Handler,
-		},
-		{
-			MethodName: "Top",
-			Handler:    _Tamp_Top_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

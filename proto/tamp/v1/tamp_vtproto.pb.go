@@ -1413,13 +1413,6 @@ func (m *CreateTableRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.UnixSeconds != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixSeconds))
-		i--
-		dAtA[i] = 0x2a
-		i--
-		dAtA[i] = 0x80
-	}
 	if len(m.ImportName) > 0 {
 		i -= len(m.ImportName)
 		copy(dAtA[i:], m.ImportName)
@@ -3416,9 +3409,6 @@ func (m *CreateTableRequest) SizeVT() (n int) {
 	l = len(m.ImportName)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.UnixSeconds != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnixSeconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7284,25 +7274,6 @@ func (m *CreateTableRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ImportName = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 672:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnixSeconds", wireType)
-			}
-			m.UnixSeconds = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.UnixSeconds |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

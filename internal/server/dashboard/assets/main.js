@@ -6,11 +6,9 @@ import { extend, noPast } from "./history.js";
 import { plotsOf } from "./plots.js";
 import { askToSignIn } from "./signin.js";
 import { diagnosisView, pictureView } from "./table.js";
-import { orders, topView } from "./top.js";
 
 const FAILING_SHOWN = 20;
 const FOUND_SHOWN = 20;
-const TOP_SHOWN = 10;
 const TYPING_PAUSE_MS = 200;
 // An overview waits 1 s for a member that is silent, and the next is asked for 1 s later.
 const OVERVIEW_LATE_MS = 4_000;
@@ -120,11 +118,9 @@ function navigate() {
   element("search").value = "";
   search();
   document.title = place.table ? `${place.table} · Tamp` : "Tamp";
-  element("plots").hidden = element("top").hidden = element("lists").hidden = Boolean(place.table);
+  element("plots").hidden = element("lists").hidden = Boolean(place.table);
   element("table").hidden = !place.table;
-  const sort = Object.hasOwn(orders, place.top) ? place.top : "cost";
   if (place.table) watchTable(place, signal);
-  else watch("top", { every: 3000, signal }, () => get("top", { sort, limit: TOP_SHOWN }, signal), topView);
   watchFailing(place.table ?? "", signal);
 }
 
