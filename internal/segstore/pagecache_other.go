@@ -2,7 +2,8 @@
 
 package segstore
 
-func dropFromPageCache(uintptr) {}
+// DropFromPageCache does nothing on this system.
+func DropFromPageCache(uintptr) {}
 
 func readFromPageCache(uintptr, []byte, int64) bool { return false }
 

@@ -71,6 +71,8 @@ type Log struct {
 	lastFile uint64
 	// head is the open file of the last segment. It is nil until the first write, since a boot starts a new segment.
 	head vfs.File
+	// doubted is the last record of a segment that the boot found unsealed, until this process has written and synced it again.
+	doubted []byte
 	// headIsNew says that the head is a file that grows. It is left as soon as there is a spare.
 	headIsNew bool
 	writer    *wire.LogWriter // This process, and the last record so far.
@@ -182,7 +184,9 @@ func (l *Log) applySegment(decoded *decodedSegment, s *wire.Segment) error {
 	if decoded.err != nil {
 		return decoded.err
 	}
-	s.Bytes = decoded.bytes
+	if s.Bytes = decoded.bytes; !s.Sealed {
+		l.doubted = slices.Clone(decoded.lastRecord)
+	}
 	for _, record := range decoded.records {
 		if err := l.apply(record, s); err != nil {
 			return err
@@ -202,8 +206,7 @@ func (l *Log) apply(record *wire.LogRecord, in *wire.Segment) error {
 	return nil
 }
 
-// SyncFound makes what the boot has read durable. If the last process was killed, its last record may have been read from
-// memory, and not yet be on the disk. Call it before deleting anything that only an earlier record names.
+// SyncFound makes what the boot has read durable. Call it before deleting anything that only an earlier record names.
 func (l *Log) SyncFound() error {
 	return l.change(func() error {
 		if len(l.index.Segments) == 0 {
@@ -213,8 +216,21 @@ func (l *Log) SyncFound() error {
 		if err != nil {
 			return err
 		}
-		return errors.Join(last.SyncData(), last.Close(), syncDir(l.fs, l.dir), syncDir(l.fs, l.fs.PathDir(l.dir)))
+		return errors.Join(l.secureDoubted(last), last.Close(), syncDir(l.fs, l.dir), syncDir(l.fs, l.fs.PathDir(l.dir)))
 	})
+}
+
+// secureDoubted puts the last record that the boot has read on the disk. The boot may have read it from memory, if the last
+// process was killed before its sync, or if that sync failed. Syncing again is not enough: after a failed sync, Linux keeps
+// the pages and marks them as clean, so the next sync writes nothing and succeeds. Writing the same bytes again can tear nothing.
+func (l *Log) secureDoubted(last vfs.File) error {
+	record := l.doubted
+	if l.doubted = nil; len(record) > 0 {
+		if _, err := last.WriteAt(record, int64(l.lastSegment().Bytes)-int64(len(record))); err != nil {
+			return err
+		}
+	}
+	return last.SyncData()
 }
 
 // Write makes the writes as one atomic change, syncs it, and then sets the sync marker.
@@ -332,13 +348,12 @@ func (l *Log) beginWriting() error {
 			return err
 		}
 	} else {
-		// If the last process was killed, its last record may have been read from memory, and not yet be on the disk.
 		head, err := l.fs.OpenReadWrite(l.segmentPath(l.lastSegment().File), vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return err
 		}
 		l.head = head
-		if err := head.SyncData(); err != nil {
+		if err := l.secureDoubted(head); err != nil {
 			return err
 		}
 	}

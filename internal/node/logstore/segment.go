@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/quarrystone/tamp/internal/segstore"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -113,11 +114,13 @@ type decodedSegment struct {
 	records []*wire.LogRecord
 	bytes   uint64
 	err     error
+	// lastRecord is the end of the segment's bytes, from the start of its last record. It is part of buffer.
+	lastRecord []byte
 }
 
 func (d *decodedSegment) read(fs vfs.FS, path string, s *wire.Segment) {
 	d.records = d.records[:0]
-	d.buffer, d.err = readSegment(fs, path, d.buffer)
+	d.buffer, d.err = readSegment(fs, path, !s.Sealed, d.buffer)
 	if d.err != nil {
 		return
 	}
@@ -125,10 +128,15 @@ func (d *decodedSegment) read(fs vfs.FS, path string, s *wire.Segment) {
 		d.records = append(d.records, record)
 		return nil
 	})
+	d.lastRecord = nil
+	for rest := d.buffer[:d.bytes]; len(rest) > 0; rest = rest[len(d.lastRecord):] {
+		d.lastRecord = rest[:recordHeadBytes+binary.BigEndian.Uint64(rest[saltBytes:])]
+	}
 }
 
-// readSegment returns a file's bytes, in buffer if that is large enough.
-func readSegment(fs vfs.FS, path string, buffer []byte) ([]byte, error) {
+// readSegment returns a file's bytes, in buffer if that is large enough. With pastCache, it asks for what the disk has,
+// since the page cache may still show a record whose sync failed.
+func readSegment(fs vfs.FS, path string, pastCache bool, buffer []byte) ([]byte, error) {
 	file, err := fs.Open(path, vfs.SequentialReadsOption)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, corrupt("%w", err)
@@ -137,6 +145,9 @@ func readSegment(fs vfs.FS, path string, buffer []byte) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
+	if pastCache {
+		segstore.DropFromPageCache(file.Fd())
+	}
 	info, err := file.Stat()
 	if err != nil {
 		return nil, err
