@@ -5,8 +5,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// DropFromPageCache makes the next read come from the disk itself.
-func DropFromPageCache(descriptor uintptr) {
+// dropFromPageCache makes the next read come from the disk itself.
+func dropFromPageCache(descriptor uintptr) {
 	if descriptor != vfs.InvalidFd {
 		_ = unix.Fadvise(int(descriptor), 0, 0, unix.FADV_DONTNEED) // It is only advice.
 	}

@@ -2,8 +2,7 @@
 
 package segstore
 
-// DropFromPageCache does nothing on this system.
-func DropFromPageCache(uintptr) {}
+func dropFromPageCache(uintptr) {}
 
 func readFromPageCache(uintptr, []byte, int64) bool { return false }
 

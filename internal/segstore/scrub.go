@@ -75,7 +75,7 @@ func (f *file) verify() error {
 		return err
 	}
 	defer in.Close()
-	DropFromPageCache(in.Fd())
+	dropFromPageCache(in.Fd())
 	data := make([]byte, f.Bytes+1) // One more, to find a file that has grown.
 	n, err := io.ReadFull(in, data)
 	if err == nil || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) {

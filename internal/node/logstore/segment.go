@@ -12,7 +12,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/quarrystone/tamp/internal/segstore"
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
@@ -120,7 +119,7 @@ type decodedSegment struct {
 
 func (d *decodedSegment) read(fs vfs.FS, path string, s *wire.Segment) {
 	d.records = d.records[:0]
-	d.buffer, d.err = readSegment(fs, path, !s.Sealed, d.buffer)
+	d.buffer, d.err = readSegment(fs, path, d.buffer)
 	if d.err != nil {
 		return
 	}
@@ -134,9 +133,8 @@ func (d *decodedSegment) read(fs vfs.FS, path string, s *wire.Segment) {
 	}
 }
 
-// readSegment returns a file's bytes, in buffer if that is large enough. With pastCache, it asks for what the disk has,
-// since the page cache may still show a record whose sync failed.
-func readSegment(fs vfs.FS, path string, pastCache bool, buffer []byte) ([]byte, error) {
+// readSegment returns a file's bytes, in buffer if that is large enough.
+func readSegment(fs vfs.FS, path string, buffer []byte) ([]byte, error) {
 	file, err := fs.Open(path, vfs.SequentialReadsOption)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, corrupt("%w", err)
@@ -145,9 +143,6 @@ func readSegment(fs vfs.FS, path string, pastCache bool, buffer []byte) ([]byte,
 		return nil, err
 	}
 	defer file.Close()
-	if pastCache {
-		segstore.DropFromPageCache(file.Fd())
-	}
 	info, err := file.Stat()
 	if err != nil {
 		return nil, err
