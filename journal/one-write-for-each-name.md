@@ -78,7 +78,7 @@ An empty object beside a copy says that its write was answered. A repeat takes s
 ## Other clients' retries
 
 **s3fs** repeats a write in three layers. Its own count and botocore's can be set. A stand-in for s3fs passed with those two off, and the real one (2026.9) still wrote a key twice: aiohttp sends a PUT again if its connection breaks. So the body refuses to be read a second time.
-pyarrow 25 did not repeat a write, even on a connection that it had used before.
+pyarrow 25 seemed not to repeat a write, even on a connection that it had used before. That was true only while it sent checksum trailers, so [Python no longer uploads through it](bugs/python-repeated-an-upload-under-its-name.md).
 
 **A Python filesystem of another kind** cannot be seen into. So where the environment has keys too, botocore has the server copy each upload, and the copy is committed. Uploading by botocore alone would have saved that request, and ignored the filesystem that the program gave.
 
@@ -109,4 +109,4 @@ So the loss cannot be prevented cheaply, but it is caught before it spreads. A m
 
 ## Cost
 
-A spare copy stays until the next sweep of the whole folder. Python has pyarrow upload files of over 32 MiB in parts, so one lost answer sends such a file again, as a single request.
+A spare copy stays until the next sweep of the whole folder. Python sends a file of up to 5 GiB in one request, so one lost answer sends all of it again.

@@ -2,20 +2,25 @@
 
 import contextlib
 import os
+import ssl
 import threading
 from collections.abc import Iterator
 from typing import Any
+from urllib.parse import quote
 
 import pyarrow as pa
 import pyarrow.fs
 
-from ._retrying import REQUEST_SECONDS
+from ._retrying import REQUEST_SECONDS, retried
 
 _DISABLED = "AWS_EC2_METADATA_DISABLED"
 # pyarrow's client reads these for each request, and the other variables when it is made.
 _KEYS = ("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN")
 # A flush uploads from many threads.
 _CONNECTIONS = 64
+_CONNECT_SECONDS = 10
+# An MD5 in a header is a checksum that every server checks. The SDKs' default is a trailer, which some refuse.
+NO_TRAILERS = {"request_checksum_calculation": "when_required"}
 _environment = threading.Lock()
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(
@@ -71,17 +76,84 @@ def s3fs_in(filesystem: pa.fs.FileSystem) -> Any:
     return wrapped if hasattr(wrapped, "call_s3") else None
 
 
-def aws_client(service: str, config: dict[str, Any], variables: dict[str, str], **arguments: Any) -> Any:
-    """botocore is slow to load, so it does only what pyarrow cannot. The variables choose the profile."""
+def s3_client(settings: dict[str, Any], variables: dict[str, str]) -> Any:
+    """Takes the arguments of pyarrow's S3FileSystem. Returns a client of botocore's with its keys, trust and proxy."""
+    from botocore import UNSIGNED
+
+    endpoint = settings["endpoint_override"]
+    if endpoint and "://" not in endpoint:
+        endpoint = f"{settings['scheme']}://{endpoint}"
+    addressing = "virtual" if settings.get("force_virtual_addressing") else "path"
+    config = NO_TRAILERS | {
+        "signature_version": UNSIGNED if settings.get("anonymous") else None,
+        "s3": {"addressing_style": addressing, "payload_signing_enabled": False},
+        "ignore_configured_endpoint_urls": True,
+    }
+    keys = _keys_of_role(settings, variables) if settings.get("role_arn") else settings
+    client = _aws_client(
+        "s3",
+        config,
+        variables,
+        region_name=settings["region"] or None,
+        endpoint_url=endpoint or None,
+        aws_access_key_id=keys.get("access_key"),
+        aws_secret_access_key=keys.get("secret_key"),
+        aws_session_token=keys.get("session_token") or None,
+    )
+    connections = _connections(settings)
+    client.meta.events.register("before-send", lambda request, **_: connections.send(request))
+    return client
+
+
+def _connections(settings: dict[str, Any]) -> Any:
+    """pyarrow trusts a file of authorities and a folder of them, and ignores HTTP_PROXY. botocore takes no folder."""
+    from botocore.httpsession import URLLib3Session
+
+    system = ssl.get_default_verify_paths()
+    folder = system.capath
+
+    class Connections(URLLib3Session):  # type: ignore[misc]
+        def _get_ssl_context(self) -> Any:
+            context = super()._get_ssl_context()
+            if folder:
+                context.load_verify_locations(capath=folder)
+            return context
+
+    proxy, proxies = settings.get("proxy_options"), {}
+    if proxy and proxy["host"]:
+        user = f"{quote(proxy['username'], '')}:{quote(proxy['password'], '')}@" if proxy["username"] else ""
+        proxies = dict.fromkeys(("http", "https"), f"{proxy['scheme']}://{user}{proxy['host']}:{proxy['port']}")
+    return Connections(
+        verify=settings.get("tls_ca_file_path") or system.cafile or True,
+        proxies=proxies,
+        timeout=(_CONNECT_SECONDS, REQUEST_SECONDS),
+        max_pool_connections=_CONNECTIONS,
+    )
+
+
+def _keys_of_role(settings: dict[str, Any], variables: dict[str, str]) -> dict[str, Any]:
+    role = {"RoleArn": settings["role_arn"], "RoleSessionName": settings["session_name"] or "tamp"}
+    if settings["external_id"]:
+        role["ExternalId"] = settings["external_id"]
+    sts = _aws_client("sts", {}, variables, region_name=settings["region"] or None)
+    keys = retried(lambda: sts.assume_role(**role))["Credentials"]
+    return {
+        "access_key": keys["AccessKeyId"],
+        "secret_key": keys["SecretAccessKey"],
+        "session_token": keys["SessionToken"],
+    }
+
+
+def _aws_client(service: str, config: dict[str, Any], variables: dict[str, str], **arguments: Any) -> Any:
+    """botocore is slow to load, so that waits for its first use. The variables choose the profile."""
     import botocore.config
     import botocore.exceptions
     import botocore.session
 
     settings = botocore.config.Config(
-        connect_timeout=10,
+        connect_timeout=_CONNECT_SECONDS,
         read_timeout=REQUEST_SECONDS,
         retries={"mode": "standard", "total_max_attempts": 1},
-        max_pool_connections=_CONNECTIONS,
         **config,
     )
 
@@ -99,4 +171,7 @@ def aws_client(service: str, config: dict[str, Any], variables: dict[str, str], 
         # pyarrow goes on without them, with the keys that it was given or finds in the environment.
         session = session_of(profile=None, config_file=os.devnull, credentials_file=os.devnull)
     with metadata_only_if_configured():
+        if service == "s3" and not arguments["aws_access_key_id"] and not session.get_credentials():
+            # With no keys, pyarrow too asks unsigned, and so uses a bucket that is open to all.
+            settings = settings.merge(botocore.config.Config(signature_version=botocore.UNSIGNED))
         return session.create_client(service, config=settings, **arguments)

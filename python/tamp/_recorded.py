@@ -7,18 +7,16 @@ import functools
 import hashlib
 import importlib
 import itertools
-import ssl
 import threading
 import zlib
 from collections.abc import Callable
 from typing import Any, Protocol
-from urllib.parse import quote
 
 import google_crc32c
 import pyarrow as pa
 import pyarrow.fs
 
-from ._aws import aws_client, s3fs_in, without_subtrees
+from ._aws import s3_client, s3fs_in, without_subtrees
 from ._crc64 import Crc64
 from ._errors import Error
 from ._pool import Pool
@@ -132,10 +130,7 @@ class Records:
 
         bucket, _, key = (self._prefix + path).partition("/")
         try:
-            with contextlib.suppress(exceptions.NoCredentialsError):
-                return _recorded(functools.partial(self._head(), Bucket=bucket, Key=key), path, size)
-            # With no keys, pyarrow too asks unsigned, and reads a bucket that is open to all.
-            return _recorded(functools.partial(self._head(unsigned=True), Bucket=bucket, Key=key), path, size)
+            return _recorded(functools.partial(self._head(), Bucket=bucket, Key=key), path, size)
         except exceptions.SSLError as error:
             raise _ShutOutError from error
         except (exceptions.ClientError, exceptions.ConnectionError, exceptions.HTTPClientError) as error:
@@ -145,12 +140,12 @@ class Records:
         except (exceptions.BotoCoreError, ValueError) as error:
             raise _ShutOutError from error
 
-    def _head(self, *, unsigned: bool = False) -> Callable[..., dict[str, Any]]:
+    def _head(self) -> Callable[..., dict[str, Any]]:
         if self._s3fs is not None:
             return functools.partial(_head_through, self._s3fs)
         with self._connecting:
-            if unsigned or not self._client:
-                self._client = _connect(self._settings | ({"anonymous": True} if unsigned else {}), self._variables)
+            if not self._client:
+                self._client = s3_client(self._settings, self._variables)
             head = self._client.head_object
         return lambda **arguments: retried(lambda: dict(head(**arguments)))
 
@@ -234,45 +229,3 @@ def _ends_of_parts(head: Callable[..., dict[str, Any]], count: int) -> list[int]
         if status_of(error) in (405, 416, 501):
             return []
         raise
-
-
-def _connect(settings: dict[str, Any], variables: dict[str, str]) -> Any:
-    from botocore import UNSIGNED
-
-    endpoint, proxy, proxies = settings["endpoint_override"], settings.get("proxy_options"), {}
-    if proxy and proxy["host"]:
-        user = f"{quote(proxy['username'], '')}:{quote(proxy['password'], '')}@" if proxy["username"] else ""
-        proxies = dict.fromkeys(("http", "https"), f"{proxy['scheme']}://{user}{proxy['host']}:{proxy['port']}")
-    if endpoint and "://" not in endpoint:
-        endpoint = f"{settings['scheme']}://{endpoint}"
-    config = {
-        "proxies": proxies,
-        "signature_version": UNSIGNED if settings.get("anonymous") else None,
-        "s3": {"addressing_style": "virtual" if settings.get("force_virtual_addressing") else "path"},
-        "ignore_configured_endpoint_urls": True,
-    }
-    keys = _keys_of_role(settings, variables) if settings.get("role_arn") else settings
-    return aws_client(
-        "s3",
-        config,
-        variables,
-        region_name=settings["region"] or None,
-        endpoint_url=endpoint or None,
-        verify=settings.get("tls_ca_file_path") or ssl.get_default_verify_paths().cafile,
-        aws_access_key_id=keys.get("access_key"),
-        aws_secret_access_key=keys.get("secret_key"),
-        aws_session_token=keys.get("session_token") or None,
-    )
-
-
-def _keys_of_role(settings: dict[str, Any], variables: dict[str, str]) -> dict[str, Any]:
-    role = {"RoleArn": settings["role_arn"], "RoleSessionName": settings["session_name"] or "tamp"}
-    if settings["external_id"]:
-        role["ExternalId"] = settings["external_id"]
-    sts = aws_client("sts", {}, variables, region_name=settings["region"] or None)
-    keys = retried(lambda: sts.assume_role(**role))["Credentials"]
-    return {
-        "access_key": keys["AccessKeyId"],
-        "secret_key": keys["SecretAccessKey"],
-        "session_token": keys["SessionToken"],
-    }

@@ -27,14 +27,6 @@ _PASSING = {
     "ExistingObjectIsDirectory",
     "XAmzContentChecksumMismatch",
 }
-_OF_TRAILERS = {
-    "SignatureDoesNotMatch",
-    "XAmzContentSHA256Mismatch",
-    "InvalidArgument",
-    "InvalidRequest",
-    "NotImplemented",
-    "MissingContentLength",
-}
 # pyarrow tells only in words. It has its own names for the codes that it knows, and gives the status of the others.
 _PYARROWS = re.compile(
     r"AWS Error (\w+)(?: \(HTTP status (-?\d+)\))? during (\w+) operation"
@@ -90,12 +82,6 @@ def is_botocores(error: Exception) -> bool:
 def status_of(error: Exception) -> int:
     """Returns 0 unless the error is botocore's, and of an answer."""
     return int((getattr(error, "response", None) or {}).get("ResponseMetadata", {}).get("HTTPStatusCode", 0))
-
-
-def may_refuse_trailers(error: Exception) -> bool:
-    """Whether an error is one that stores give to a body that ends in a checksum trailer."""
-    refusal = _refusal_in(error)
-    return refusal is not None and (refusal.status in (411, 501) or refusal.code in _OF_TRAILERS)
 
 
 def _refusal_in(error: Exception) -> _Refusal | None:

@@ -1,27 +1,21 @@
-import itertools
 import re
 import secrets
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from urllib.parse import urlsplit
 
 import google_crc32c
 import pyarrow as pa
 import pyarrow.fs
 
-from ._aws import aws_variables, metadata_only_if_configured, retries
+from ._aws import aws_variables, metadata_only_if_configured, retries, s3fs_in, without_subtrees
 from ._errors import Error
 from ._forks import note_use
 from ._nodes import Message
 from ._opening import Opener
-from ._retrying import REQUEST_SECONDS, is_botocores, may_refuse_trailers, retried, status_of
-from ._uploads import MAX_REQUEST_BYTES, ThroughBotocore, ThroughFilesystem, ThroughUnknown, through_given
+from ._retrying import REQUEST_SECONDS, is_botocores, retried, status_of
+from ._uploads import MAX_REQUEST_BYTES, ThroughBotocore, ThroughS3fs, ThroughUnknown, encryption_of
 
 _CHECKSUM_PIECE_BYTES = 1 << 20
-# From the first size pyarrow takes at least three requests. Up to the second, one does, as in Go.
-_PYARROW_PART_BYTES, _WHOLE_BYTES = 10 << 20, 32 << 20
-_TRAILERS_ADVICE = "If the store does not know checksum trailers, set AWS_REQUEST_CHECKSUM_CALCULATION=when_required"
-
-_Way = Callable[[str, pa.Buffer], None]
 
 
 def _region_of(host: str) -> str:
@@ -62,12 +56,23 @@ class Store:
         self._own = self._connect(retries(1)) if filesystem is None else filesystem
         place = {"endpoint_override": settings["endpoint"], "region": self._region}
         self.opener = Opener(self._own, self._is_given, place, given_with if self._is_given else None)
-        self._whole = ThroughBotocore(settings, self._region, self.opener.variables)
-        self._refuses_trailers = self._lacks_botocore_keys = False
-        self._usual: _Way = (through_given if self._is_given else ThroughFilesystem)(self._own, self.bucket)
+        base, prefix = without_subtrees(self._own)
+        self._direct = ThroughBotocore(place, self.opener.variables, self.bucket, encryption_of(settings))
+        self._way: ThroughBotocore | ThroughS3fs | ThroughUnknown
+        if isinstance(base, pa.fs.S3FileSystem):
+            arguments = base.__reduce__()[1][0]
+            arguments["endpoint_override"] = arguments["endpoint_override"] or settings["endpoint"]
+            self._direct = ThroughBotocore(
+                arguments, self.opener.variables, prefix + self.bucket, encryption_of(settings)
+            )
+            self._way = self._direct
+        elif (s3fs := s3fs_in(base)) is not None:
+            self._way = ThroughS3fs(s3fs, prefix + self.bucket)
+        else:
+            self._way = ThroughUnknown(self._own, self.bucket)
         # Amazon's S3 replaces an object atomically, so a repeated write does no harm there.
         is_amazon = (urlsplit(settings["endpoint"]).hostname or "").endswith((".amazonaws.com", ".amazonaws.com.cn"))
-        self._commits_copies = isinstance(self._usual, ThroughUnknown) and not is_amazon
+        self._commits_copies = isinstance(self._way, ThroughUnknown) and not is_amazon
 
     def _connect(self, strategy: "pa.fs.S3RetryStrategy") -> pa.fs.FileSystem:
         endpoint = urlsplit(self._settings["endpoint"])
@@ -76,7 +81,6 @@ class Store:
                 scheme=endpoint.scheme,
                 endpoint_override=endpoint.netloc,
                 region=self._region,
-                allow_delayed_open=True,  # A small file then takes one request, not three.
                 connect_timeout=10,
                 request_timeout=REQUEST_SECONDS,
                 retry_strategy=strategy,
@@ -91,66 +95,29 @@ class Store:
 
         Each try after the first has another key, since a write that got no answer may still destroy a later one.
         """
-        if self._whole.encryption and self._is_given and isinstance(self.filesystem, pa.fs.S3FileSystem):
-            raise Error(
-                f"nothing was added: the cluster asks for {self._settings['encryption']} encryption on each upload, "
-                "which pyarrow's S3FileSystem cannot request. "
-                "Give Client no filesystem, or one that can, such as s3fs's"
-            )
         try:
             return self._upload(keys, data)
         except _NotKeptError as error:
-            raise Error(f"nothing was added: {error}\n{_TRAILERS_ADVICE}") from None
+            raise Error(f"nothing was added: {error}") from None
         except Exception as error:
             if not isinstance(error, OSError) and not is_botocores(error):
                 raise
-            raise Error(
-                f"nothing was added, because an upload failed: {error}\n"
-                "Check the store, and its keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY or ~/.aws/credentials"
-                + (f"\n{_TRAILERS_ADVICE}" if self._is_given and may_refuse_trailers(error) else "")
-            ) from error
+            raise Error(f"nothing was added, because an upload failed: {error}\n{_advice_for(error)}") from error
 
     def _upload(self, keys: Iterator[str], data: pa.Buffer) -> str:
-        if self._is_given:
-            return self._send(itertools.repeat(self._usual), keys, data)
-        if self._whole.encryption or self._refuses_trailers:
-            return self._send_whole(keys, data)
-        if _PYARROW_PART_BYTES <= len(data) <= _WHOLE_BYTES and not self._lacks_botocore_keys:
-            try:
-                return self._send_whole(keys, data)
-            except Exception as error:
-                if not _lacks_keys(error):
-                    raise
-                self._lacks_botocore_keys = True  # The two libraries look for keys in slightly different places.
-        # One lost answer ends an upload in parts. The next try takes one request, and so has one answer to lose.
-        in_parts = _WHOLE_BYTES < len(data) <= MAX_REQUEST_BYTES and not self._lacks_botocore_keys
-        ways = itertools.chain([self._usual], itertools.repeat(self._whole if in_parts else self._usual))
         try:
-            return self._send(ways, keys, data)
+            return self._send(keys, data)
         except Exception as error:
-            if in_parts and _lacks_keys(error):
-                self._lacks_botocore_keys = True
-                return self._upload(keys, data)
-            if not isinstance(error, _NotKeptError) and not may_refuse_trailers(error):
+            if self._way is not self._direct or status_of(error) not in (400, 401, 403):
                 raise
-        key = self._send_whole(keys, data)
-        self._refuses_trailers = True
-        return key
+        self._direct.forget_keys()  # They may have expired.
+        return self._send(keys, data)
 
-    def _send_whole(self, keys: Iterator[str], data: pa.Buffer) -> str:
-        try:
-            return self._send(itertools.repeat(self._whole), keys, data)
-        except Exception as error:
-            if status_of(error) not in (400, 401, 403):
-                raise
-        self._whole.forget_keys()  # They may have expired.
-        return self._send(itertools.repeat(self._whole), keys, data)
-
-    def _send(self, ways: Iterator[_Way], keys: Iterator[str], data: pa.Buffer) -> str:
+    def _send(self, keys: Iterator[str], data: pa.Buffer) -> str:
         size = len(data)
 
         def try_once() -> str:
-            next(ways)(key := next(keys), data)
+            self._way(key := next(keys), data)
             return self._copy_of(key, size, keys) if self._commits_copies and size <= MAX_REQUEST_BYTES else key
 
         self._check_kept(key := retried(try_once, changes=True), size)
@@ -167,7 +134,7 @@ class Store:
     def _copy_of(self, key: str, size: int, keys: Iterator[str]) -> str:
         """Returns a key that was written just once, or the same key if only the filesystem can reach the store."""
         try:
-            self._whole.copy(key, copy := next(keys))
+            self._direct.copy(key, copy := next(keys))
         except Exception as error:
             if status_of(error) == 404:
                 self._check_kept(key, size)  # If the filesystem has it whole, that writes to another store.
@@ -180,6 +147,12 @@ class Store:
             self._commits_copies = False
             return key
         return copy
+
+
+def _advice_for(error: Exception) -> str:
+    if "CERTIFICATE_VERIFY_FAILED" in str(error):
+        return "Name the authority of the store's certificate in SSL_CERT_FILE"
+    return "Check the store, and its keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY or ~/.aws/credentials"
 
 
 def _lacks_keys(error: Exception) -> bool:

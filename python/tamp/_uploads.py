@@ -4,68 +4,97 @@ import base64
 import functools
 import hashlib
 import io
+import threading
 from typing import Any
 
 import pyarrow as pa
 import pyarrow.fs
 
-from ._aws import aws_client, aws_keys, retries, s3fs_in, without_subtrees
+from ._aws import NO_TRAILERS, aws_keys, s3_client
 
 # S3 takes no more in one request.
 MAX_REQUEST_BYTES = 5 << 30
-# An MD5 in a header is a checksum that every server checks. The SDKs' default is a trailer, which some refuse.
-_NO_TRAILERS = {"request_checksum_calculation": "when_required"}
+_PART_BYTES = 1 << 30
+# A larger body waits until the store has accepted the request's headers. A smaller one saves that round trip.
+_EAGER_BYTES = 1 << 20
+# The headers that a pyarrow filesystem may add to each upload, and botocore's names for them.
+_METADATA = {
+    name: name.replace("-", "") for name in ("ACL", "Cache-Control", "Content-Type", "Content-Language", "Expires")
+}
 
 
-def _request(bucket: str, key: str, data: pa.Buffer) -> dict[str, Any]:
-    md5 = base64.b64encode(hashlib.md5(data, usedforsecurity=False).digest()).decode()
-    return {"Bucket": bucket, "Key": key, "ContentMD5": md5}
+def _md5(data: pa.Buffer) -> str:
+    return base64.b64encode(hashlib.md5(data, usedforsecurity=False).digest()).decode()
 
 
-class ThroughFilesystem:
-    """pyarrow's S3 client sends checksum trailers, and goes in parts from 10 MiB."""
-
-    def __init__(self, filesystem: pa.fs.FileSystem, bucket: str) -> None:
-        self._filesystem, self._bucket = filesystem, bucket
-
-    def __call__(self, key: str, data: pa.Buffer) -> None:
-        with self._filesystem.open_output_stream(f"{self._bucket}/{key}", compression=None) as stream:
-            stream.write(data)
+def encryption_of(location: dict[str, Any]) -> dict[str, str]:
+    """Returns the arguments by which a write asks for the cluster's encryption."""
+    arguments = {}
+    if (kind := location.get("encryption", "")) not in ("", "none"):
+        arguments["ServerSideEncryption"] = kind
+        if kind != "AES256" and (kms_key := location.get("encryption_key", "")) not in ("", "none"):
+            arguments["SSEKMSKeyId"] = kms_key
+    return arguments
 
 
 class ThroughBotocore:
-    """Takes one request, and can ask for encryption. botocore is slow to load, so that waits for the first use."""
+    """Uploads in the place of a pyarrow S3FileSystem, whose arguments it takes. folder starts with the bucket.
 
-    def __init__(self, settings: dict[str, Any], region: str, variables: dict[str, str]) -> None:
-        self._settings, self._region, self._variables = settings, region, variables
+    pyarrow itself must never upload: its libcurl sends a request again if a used connection closes with no answer.
+    """
+
+    def __init__(
+        self, settings: dict[str, Any], variables: dict[str, str], folder: str, encryption: dict[str, str]
+    ) -> None:
+        self._settings, self._variables, self._folder = settings, variables, folder
+        metadata = (settings.get("default_metadata") or {}).items()
+        self._headers = {
+            _METADATA[name.decode()]: value.decode() for name, value in metadata if name.decode() in _METADATA
+        }
+        self._headers |= encryption
+        self._connecting = threading.Lock()
         self._made: tuple[dict[str, str], Any] | None = None
-        self.encryption: dict[str, str] = {}
-        if (kind := settings.get("encryption", "")) not in ("", "none"):
-            self.encryption["ServerSideEncryption"] = kind
-            if kind != "AES256" and (kms_key := settings.get("encryption_key", "")) not in ("", "none"):
-                self.encryption["SSEKMSKeyId"] = kms_key
 
     def __call__(self, key: str, data: pa.Buffer) -> None:
-        request = _request(self._settings["bucket"], key, data)
-        self._client().put_object(Body=pa.BufferReader(data), **request, **self.encryption)
+        client, place = self._client(), self._place(key)
+        if len(data) <= MAX_REQUEST_BYTES:
+            client.put_object(Body=pa.BufferReader(data), ContentMD5=_md5(data), **place, **self._headers)
+            return
+        # An upload that fails is left for the collector to abort.
+        place["UploadId"] = client.create_multipart_upload(**place, **self._headers)["UploadId"]
+        parts = []
+        for number, start in enumerate(range(0, len(data), _PART_BYTES), 1):
+            part = data[start : start + _PART_BYTES]
+            answer = client.upload_part(Body=pa.BufferReader(part), ContentMD5=_md5(part), PartNumber=number, **place)
+            parts.append({"PartNumber": number, "ETag": answer["ETag"]})
+        client.complete_multipart_upload(MultipartUpload={"Parts": parts}, **place)
 
     def copy(self, source: str, key: str) -> None:
         """Has the server copy an object."""
-        bucket = self._settings["bucket"]
-        self._client().copy_object(Bucket=bucket, Key=key, CopySource=f"{bucket}/{source}", **self.encryption)
+        self._client().copy_object(CopySource=self._place(source), **self._place(key), **self._headers)
 
     def forget_keys(self) -> None:
-        """Only a new client reads their file again."""
+        """Only a new client reads their file again, or takes on its role again."""
         self._made = None
+
+    def _place(self, key: str) -> dict[str, str]:
+        bucket, _, key = f"{self._folder}/{key}".partition("/")
+        return {"Bucket": bucket, "Key": key}
 
     def _client(self) -> Any:
         """botocore reads the environment's keys only when a client is made."""
-        keys, made = aws_keys(), self._made
-        if not made or made[0] != keys:
-            config = _NO_TRAILERS | {"s3": {"addressing_style": "path", "payload_signing_enabled": False}}
-            place = {"region_name": self._region, "endpoint_url": self._settings["endpoint"]}
-            made = self._made = keys, aws_client("s3", config, self._variables, **place)
+        with self._connecting:
+            keys, made = aws_keys(), self._made
+            if not made or made[0] != keys:
+                client = s3_client(self._settings, self._variables)
+                client.meta.events.register("before-sign", _send_small_bodies_at_once)
+                made = self._made = keys, client
         return made[1]
+
+
+def _send_small_bodies_at_once(request: Any, **_: Any) -> None:
+    if isinstance(request.data, pa.BufferReader) and request.data.size() <= _EAGER_BYTES:
+        del request.headers["Expect"]
 
 
 class _SentOnce(io.BytesIO):
@@ -90,7 +119,7 @@ class ThroughS3fs:
     @functools.cached_property
     def _twin(self) -> Any:
         s3fs = self._s3fs
-        config = s3fs.config_kwargs | _NO_TRAILERS | {"retries": {"mode": "standard", "total_max_attempts": 1}}
+        config = s3fs.config_kwargs | NO_TRAILERS | {"retries": {"mode": "standard", "total_max_attempts": 1}}
         config["s3"] = (config.get("s3") or {}) | {"payload_signing_enabled": False}  # It would read the body too.
         options = s3fs.storage_options | {"config_kwargs": config, "skip_instance_cache": True}
         twin = type(s3fs)(*s3fs.storage_args, **options)
@@ -103,7 +132,7 @@ class ThroughS3fs:
         path = f"{self._folder}/{key}"
         bucket, _, key = path.partition("/")
         try:
-            self._twin.call_s3("put_object", Body=_SentOnce(data), **_request(bucket, key, data))
+            self._twin.call_s3("put_object", Body=_SentOnce(data), Bucket=bucket, Key=key, ContentMD5=_md5(data))
         except OSError as error:
             if isinstance(error.__cause__, ClientError):
                 raise error.__cause__ from None
@@ -111,15 +140,12 @@ class ThroughS3fs:
         self._s3fs.invalidate_cache(path)
 
 
-class ThroughUnknown(ThroughFilesystem):
+class ThroughUnknown:
     """A filesystem of an unknown kind may repeat a write by its own rules."""
 
+    def __init__(self, filesystem: pa.fs.FileSystem, bucket: str) -> None:
+        self._filesystem, self._bucket = filesystem, bucket
 
-def through_given(filesystem: pa.fs.FileSystem, bucket: str) -> ThroughFilesystem | ThroughS3fs:
-    base, prefix = without_subtrees(filesystem)
-    if isinstance(base, pa.fs.S3FileSystem):
-        twin = pa.fs.S3FileSystem(**base.__reduce__()[1][0], retry_strategy=retries(1))
-        return ThroughFilesystem(twin, prefix + bucket)
-    if (s3fs := s3fs_in(base)) is not None:
-        return ThroughS3fs(s3fs, prefix + bucket)
-    return ThroughUnknown(filesystem, bucket)
+    def __call__(self, key: str, data: pa.Buffer) -> None:
+        with self._filesystem.open_output_stream(f"{self._bucket}/{key}", compression=None) as stream:
+            stream.write(data)

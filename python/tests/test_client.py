@@ -332,10 +332,9 @@ def test_every_upload_asks_for_the_clusters_encryption(kind: str, key: str) -> N
         store.put("key", pa.py_buffer(b"rows"))
         with pytest.raises(tamp.Error, match="an upload failed"):
             store.put("denied", pa.py_buffer(b"rows"))
-        with pytest.raises(tamp.Error, match=f"{kind} encryption"):
-            _store.Store(settings, store.filesystem).put("plain", pa.py_buffer(b"rows"))
+        _store.Store(settings, store.filesystem).put("given", pa.py_buffer(b"rows"))
         bucket.shutdown()
-    assert stored == {"/b/key": b"rows"}
+    assert stored == {"/b/key": b"rows", "/b/given": b"rows"}
 
 
 # os.putenv reaches the AWS SDK but not os.environ. So the package sees no configuration, while a probe goes to the mock.

@@ -90,9 +90,9 @@ def test_each_refusal_is_waited_out_repeated_or_final(
             else:
                 store.put("k", pa.py_buffer(b"a"))
     wanted = TRIES_IF[case[call.split()[-1]]]
-    if call != "encrypted write" and "pyarrow" in case:
+    if call == "read" and "pyarrow" in case:
         wanted = TRIES_IF[case["pyarrow"]]
-    if call == "encrypted write" and (case["status"] in (400, 403) or wanted > REFUSALS):
+    if call != "read" and (case["status"] in (400, 403) or wanted > REFUSALS):
         # The last refusal may be about the keys, so a new client of botocore's tries too.
         wanted += min(wanted, max(REFUSALS + 1 - wanted, 1))
     assert len(tries) == wanted

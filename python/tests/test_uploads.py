@@ -4,7 +4,15 @@ import base64
 import contextlib
 import hashlib
 import io
+import json
+import os
+import shutil
+import ssl
+import subprocess
+import sys
 from collections.abc import Callable, Iterator
+from http.server import ThreadingHTTPServer
+from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
 
@@ -16,8 +24,7 @@ import pytest
 from test_ranges import Gateway, serving
 from test_retrying import skip_body
 
-import tamp
-from tamp import _store
+from tamp import _store, _uploads
 
 Fault = Callable[[Gateway, int], int | None]
 
@@ -43,6 +50,7 @@ def bucket(monkeypatch: pytest.MonkeyPatch, size: int, fault: Fault) -> Iterator
         if status == 200 and gateway.headers["X-Amz-Copy-Source"]:
             body = b"<CopyObjectResult><ETag>e</ETag></CopyObjectResult>"
         gateway.send_response(status)
+        gateway.send_header("ETag", "e")
         gateway.send_header("Content-Length", str(len(body)))
         gateway.end_headers()
         gateway.wfile.write(body)
@@ -58,33 +66,79 @@ def has_trailer(headers: Any) -> bool:
     return "TRAILER" in headers["X-Amz-Content-Sha256"]
 
 
-def test_a_store_that_refuses_trailers_gets_an_md5_instead(monkeypatch: pytest.MonkeyPatch) -> None:
+def stores(place: dict[str, str]) -> list[_store.Store]:
+    own = _store.Store(place)
+    return [own, _store.Store(place, own.filesystem), _store.Store(place, pa.fs.SubTreeFileSystem("", own.filesystem))]
+
+
+def test_uploads_have_an_md5_and_no_trailer(monkeypatch: pytest.MonkeyPatch) -> None:
     with bucket(monkeypatch, 1, lambda gateway, _: 403 if has_trailer(gateway.headers) else 200) as (place, writes):
-        store = _store.Store(place)
-        for key in "t/1-a", "t/1-b":
-            assert f"/b/{store.put(key, pa.py_buffer(b'a'))}" == writes[-1].path
+        for number, store in enumerate(stores(place), 1):
+            assert f"/b/{store.put(f't/{number}-a', pa.py_buffer(b'a'))}" == writes[-1].path
             assert writes[-1].headers["Content-MD5"] == base64.b64encode(hashlib.md5(b"a").digest()).decode()
-        assert [has_trailer(write.headers) for write in writes] == [True, False, False]
-        with pytest.raises(tamp.Error, match="AWS_REQUEST_CHECKSUM_CALCULATION"):
-            _store.Store(place, store.filesystem).put("t/1-c", pa.py_buffer(b"a"))
+            assert len(writes) == number
 
 
-@pytest.mark.parametrize("size", [10 << 20, 32 << 20])
-def test_a_file_of_up_to_32_mib_takes_one_write(size: int, monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.parametrize("size", [10 << 20, 33 << 20])
+def test_a_large_file_takes_one_write(size: int, monkeypatch: pytest.MonkeyPatch) -> None:
     with bucket(monkeypatch, size, lambda *_: 200) as (place, writes):
         _store.Store(place).put("t/1-a", pa.py_buffer(bytes(size)))
     assert len(writes) == 1
 
 
-def test_a_large_file_is_stored_though_every_upload_in_parts_loses_an_answer(monkeypatch: pytest.MonkeyPatch) -> None:
-    size = 33 << 20
-    with bucket(monkeypatch, size, lambda gateway, _: None if "partNumber=2" in gateway.path else 200) as (
-        place,
-        writes,
-    ):
-        key = _store.Store(place).put("t/1-a", pa.py_buffer(bytes(size)))
-    assert f"/b/{key}" in [write.path for write in writes]
-    assert key != "t/1-a"
+@pytest.mark.parametrize("checksums", ["when_required", "when_supported"])
+def test_no_key_is_written_again_when_a_used_connection_closes(checksums: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("AWS_REQUEST_CHECKSUM_CALCULATION", checksums)
+    with bucket(monkeypatch, 1, lambda _, number: None if number % 3 == 2 else 200) as (place, writes):
+        for number, store in enumerate(stores(place)):
+            for name in "ab":
+                assert f"/b/{store.put(f't/{number}-{name}', pa.py_buffer(b'a'))}" == writes[-1].path
+    assert len({write.path for write in writes}) == len(writes) == 9
+
+
+def test_a_file_that_needs_parts_has_no_part_written_twice(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(_uploads, "MAX_REQUEST_BYTES", 4)
+    monkeypatch.setattr(_uploads, "_PART_BYTES", 2)
+    with bucket(monkeypatch, 5, lambda _, number: None if number == 3 else 200) as (place, writes):
+        key = _store.Store(place).put("t/1-a", pa.py_buffer(b"abcde"))
+    assert [write.path.partition("?")[0] for write in writes] == ["/b/t/1-a"] * 3 + [f"/b/{key}"] * 5
+    assert [write.headers["Content-Length"] for write in writes[4:7]] == ["2", "2", "1"]
+
+
+def test_uploads_have_the_metadata_of_a_given_filesystem(monkeypatch: pytest.MonkeyPatch) -> None:
+    with bucket(monkeypatch, 1, lambda *_: 200) as (place, writes):
+        arguments = _store.Store(place).filesystem.__reduce__()[1][0]
+        given = pa.fs.S3FileSystem(**arguments | {"default_metadata": {"ACL": "bucket-owner-full-control"}})
+        _store.Store(place, given).put("t/1-a", pa.py_buffer(b"a"))
+    assert writes[-1].headers["X-Amz-Acl"] == "bucket-owner-full-control"
+
+
+@pytest.mark.parametrize("variable", ["SSL_CERT_FILE", "SSL_CERT_DIR"])
+def test_uploads_have_the_trust_and_the_route_of_reads(
+    variable: str, command: Callable[..., str], tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    keys, authorities = tmp_path / "keys", tmp_path / "authorities"
+    assert "failed" not in command("secure", str(keys), "--hosts", "127.0.0.1", "--store-hosts", "127.0.0.1")
+    authorities.mkdir()
+    shutil.copy(keys / "ca.crt", authorities)
+    subprocess.run(["openssl", "rehash", authorities], check=True)
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(keys / "store/tls.crt", keys / "store/tls.key")
+
+    def accept(server: ThreadingHTTPServer) -> tuple[ssl.SSLSocket, Any]:
+        connection, address = server.socket.accept()
+        return tls.wrap_socket(connection, server_side=True), address
+
+    monkeypatch.setattr(ThreadingHTTPServer, "get_request", accept)
+    program = "import sys, json, pyarrow as pa; from tamp import _store\n"
+    program += "_store.Store(json.loads(sys.argv[1])).put('t/1-a', pa.py_buffer(bytes(15 << 20)))"
+    with bucket(monkeypatch, 15 << 20, lambda *_: 200) as (place, writes):
+        place["endpoint"] = place["endpoint"].replace("http", "https")
+        trust = {variable: str(authorities if variable == "SSL_CERT_DIR" else keys / "ca.crt")}
+        # pyarrow reads the variables as it is loaded. The store itself refuses to act as a proxy.
+        variables = os.environ | trust | {"HTTPS_PROXY": place["endpoint"], "NO_PROXY": "", "no_proxy": ""}
+        subprocess.run([sys.executable, "-c", program, json.dumps(place)], env=variables, check=True)
+    assert len(writes) == 1
 
 
 class LikeS3fs:
@@ -117,10 +171,15 @@ class LikeS3fs:
 
 
 def keys_written_through(wrap: Callable[[LikeS3fs], Any], monkeypatch: pytest.MonkeyPatch) -> list[str]:
-    with bucket(monkeypatch, 1, lambda _, number: None if number == 1 else 200) as (place, writes):
+    def fault(gateway: Gateway, number: int) -> int | None:
+        return None if number == 1 else 200 if gateway.headers["Authorization"] else 403
+
+    with bucket(monkeypatch, 1, fault) as (place, writes):
         filesystem = pa.fs.PyFileSystem(pa.fs.FSSpecHandler(wrap(LikeS3fs(place["endpoint"]))))
-        assert f"/b/{_store.Store(place, filesystem).put('t/1-a', pa.py_buffer(b'a'))}" == writes[-1].path
-    return [write.path for write in writes]
+        key = _store.Store(place, filesystem).put("t/1-a", pa.py_buffer(b"a"))
+    signed = [write.path for write in writes if write.headers["Authorization"]]
+    assert f"/b/{key}" == signed[-1]
+    return signed
 
 
 def test_s3fs_repeats_an_upload_under_another_key(monkeypatch: pytest.MonkeyPatch) -> None:
