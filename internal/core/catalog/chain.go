@@ -138,14 +138,6 @@ func (ss *shardState) RefuseRead() *wire.Outcome {
 	return ss.refusalOfPhase()
 }
 
-// RefuseNames returns why the shard cannot say which tables it has, or nil.
-func (rd *Reader) RefuseNames() *wire.Outcome {
-	if rd.history.chain.GetStage() != chainstate.AwaitingTakeover {
-		return nil
-	}
-	return rd.refusalOfPhase()
-}
-
 // RefuseInPhase returns the refusal of a command that the shard's phase does not allow, or nil.
 func (ss *shardState) RefuseInPhase(cmd *wire.Command) *wire.Outcome {
 	if k := kindOf(cmd); k.gate != nil {

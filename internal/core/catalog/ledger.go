@@ -158,7 +158,7 @@ func (rd *Reader) JudgeOwnPaths(req *wire.ReservePaths) *wire.Outcome {
 		e, ok := rd.tables.ledger.get(path)
 		return !ok || rd.tables.onlyReserves(e)
 	})
-	return cmp.Or(rd.RefuseNames(), rd.tables.JudgeReservation(&wire.ReservePaths{Table: req.GetTable(), Paths: own}), &wire.Outcome{Table: &tampv1.Table{Incarnation: rd.Incarnation()}})
+	return cmp.Or(rd.RefuseRead(), rd.tables.JudgeReservation(&wire.ReservePaths{Table: req.GetTable(), Paths: own}), &wire.Outcome{Table: &tampv1.Table{Incarnation: rd.Incarnation()}})
 }
 
 // onlyReserves reports whether an entry is of another shard, which a door asks itself.

@@ -174,18 +174,18 @@ func (s *Service) judgeImportIn(ctx context.Context, req *tampv1.ImportRequest, 
 			if uncompared != nil {
 				resp.Hiding = uncompared.FirstHiding(req.Runs, resp.Present)
 			}
-			return statusOfFault(err)
+			return err
 		},
 		send: func(r *tampv1.ImportResponse) error { resp = r; return nil },
 	}.ofShard(ctx, s, shard)
 	return resp, err
 }
 
-// readWhenReady is readShard once all that a command needs is in memory, so that the shard's loop waits for no read.
+// readWhenReady is withTables once all that a command needs is in memory, so that the shard's loop waits for no read.
 func (s *Service) readWhenReady(ctx context.Context, shard uint32, cmd *wire.Command, f func(*catalog.Reader)) error {
 	const longestRest = 50 * time.Millisecond
 	for rest, ready := time.Millisecond, false; ; rest = min(2*rest, longestRest) {
-		err := s.readShard(ctx, shard, func(c *catalog.Reader) {
+		err := s.withTables(ctx, shard, func(c *catalog.Reader) {
 			if ready = c.ReadyFor(cmd.Step()); ready {
 				f(c)
 			}
@@ -194,7 +194,7 @@ func (s *Service) readWhenReady(ctx context.Context, shard uint32, cmd *wire.Com
 			return err
 		}
 		if !(chores.Machine{}).Sleep(ctx, rest) {
-			return ctx.Err()
+			return statusOfFault(ctx.Err())
 		}
 	}
 }

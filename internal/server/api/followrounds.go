@@ -16,7 +16,6 @@ import (
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/intact"
 	"github.com/quarrystone/tamp/internal/core/table"
-	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -128,21 +127,11 @@ var errNoPromise = errors.New("the shard has yet to promise its delete delay")
 
 func (s *Service) readRound(ctx context.Context, shard uint32, r *round) error {
 	for {
-		var refusal *wire.Outcome
 		var fault error
 		r.began = time.Now()
-		err := s.readLeased(ctx, shard, func(c *catalog.Reader) {
-			if refusal = cmp.Or(c.RefuseRead(), c.RefuseIfStale()); refusal == nil {
-				fault = r.fill(c)
-			}
-		})
-		switch {
-		case err != nil:
-			return statusOfFault(err)
-		case refusal != nil:
-			return statusOfRefusal(refusal.GetRefusal())
-		case !errors.Is(fault, errNoPromise):
-			return fault
+		err := s.withTables(ctx, shard, func(c *catalog.Reader) { fault = r.fill(c) })
+		if err = cmp.Or(err, fault); !errors.Is(err, errNoPromise) {
+			return err
 		}
 		if err := s.promiseDelay(ctx, shard); err != nil {
 			return err

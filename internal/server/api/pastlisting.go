@@ -70,8 +70,8 @@ func (s *Service) listBackup(req *tampv1.ListFilesRequest, stream tampv1.Tamp_Li
 func (s *Service) listAt(shard uint32, genesis *tampv1.Genesis, at time.Time, req *tampv1.ListFilesRequest, stream tampv1.Tamp_ListFilesServer) error {
 	ctx := stream.Context()
 	var incarnation uint32
-	if err := s.readShard(ctx, shard, func(c *catalog.Reader) { incarnation = c.Incarnation() }); err != nil {
-		return statusOfFault(err)
+	if err := s.withTables(ctx, shard, func(c *catalog.Reader) { incarnation = c.Incarnation() }); err != nil {
+		return err
 	}
 	vault, chain, err := s.vault(ctx)
 	if err != nil {
@@ -93,7 +93,7 @@ func (s *Service) listAt(shard uint32, genesis *tampv1.Genesis, at time.Time, re
 		}
 		var settled string
 		if err == nil {
-			err = s.readShard(ctx, shard, func(c *catalog.Reader) { settled = c.Chain().GetSettledName() })
+			err = s.withTables(ctx, shard, func(c *catalog.Reader) { settled = c.Chain().GetSettledName() })
 		}
 		if err != nil {
 			return backup.Past{}, err
@@ -107,13 +107,13 @@ func (s *Service) listAt(shard uint32, genesis *tampv1.Genesis, at time.Time, re
 		return err
 	}
 	var present *table.Image
-	err = s.readShard(ctx, shard, func(c *catalog.Reader) {
+	err = s.withTables(ctx, shard, func(c *catalog.Reader) {
 		if t := c.TableByID(past.ID()); t != nil {
 			present = t.Image()
 		}
 	})
 	if err != nil {
-		return statusOfFault(err)
+		return err
 	}
 	if path := catalog.CondemnedOf(past.Image, present); path != "" {
 		return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, fmt.Sprintf(

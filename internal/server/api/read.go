@@ -14,7 +14,6 @@ import (
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/intact"
 	"github.com/quarrystone/tamp/internal/core/rules"
-	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -213,47 +212,28 @@ func (l *jobList) fit(jobs iter.Seq[*tampv1.JobStatus]) (fitting []*tampv1.JobSt
 	return fitting
 }
 
-// readShard runs f on the shard's loop, once this replica has everything acknowledged so far.
+// readShard runs f on the shard's loop, once this replica has everything acknowledged so far. It does so even in a
+// cluster that has been replaced, so it is only for settings. Whatever tells of tables or backups must use withTables.
 func (s *Service) readShard(ctx context.Context, shard uint32, f func(*catalog.Reader)) error {
 	reaches := func() bool { return s.node.Reaches(shard) }
 	return whileLed(ctx, reaches, func(ctx context.Context) error { return s.node.Read(ctx, shard, f) })
 }
 
-// withTables is readShard for a list of tables. A shard that awaits a takeover may have yet to get them.
-func (s *Service) withTables(ctx context.Context, shard uint32, f func(*catalog.Reader)) error {
-	var refusal *wire.Outcome
-	err := s.readLeased(ctx, shard, func(c *catalog.Reader) {
-		if refusal = cmp.Or(c.RefuseNames(), c.RefuseIfStale()); refusal == nil {
-			f(c)
-		}
-	})
-	if err == nil && refusal != nil {
-		return statusOfRefusal(refusal.GetRefusal())
-	}
-	return statusOfFault(err)
-}
-
-// withTable is readShard for a table that must exist.
+// withTable is withTables for a table that must exist.
 func (s *Service) withTable(ctx context.Context, shard uint32, name string, f func(*catalog.Reader, *catalog.Table)) error {
 	if err := rules.CheckTableName(name); err != nil {
 		return badRequest(err)
 	}
-	var refusal *wire.Outcome
-	var damage error
-	err := s.readLeased(ctx, shard, func(c *catalog.Reader) {
-		t := c.Table(name)
-		switch refusal = cmp.Or(c.RefuseRead(), c.RefuseIfStale()); {
-		case refusal != nil:
+	var fault error
+	err := s.withTables(ctx, shard, func(c *catalog.Reader) {
+		switch t := c.Table(name); {
 		case t == nil:
-			refusal = wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, "there is no table %q", name)
+			fault = refuse(tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND, fmt.Sprintf("there is no table %q", name))
 		case c.HasChangedInMemory(t):
-			damage = status.Error(codes.Unavailable, "ask another node: "+intact.Complaint("this one's records of the table"))
+			fault = status.Error(codes.Unavailable, "ask another node: "+intact.Complaint("this one's records of the table"))
 		default:
 			f(c, t)
 		}
 	})
-	if err == nil && refusal != nil {
-		return statusOfRefusal(refusal.GetRefusal())
-	}
-	return cmp.Or(statusOfFault(err), damage)
+	return cmp.Or(err, fault)
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -20,21 +21,28 @@ const storeLeasePatience = 3 * time.Second
 // so a longer wait would make it hang up before it heard the reason.
 const readLeasePatience, readLeaseEvery = 500 * time.Millisecond, 20 * time.Millisecond
 
-// readLeased is readShard, but first waits a moment for a store lease, as a leader does with a command. A replica that has
-// just started, or whose look is a little late, then refuses nobody.
-func (s *Service) readLeased(ctx context.Context, shard uint32, f func(*catalog.Reader)) error {
+// withTables is readShard for all that tells of tables or backups. It fails unless the shard's phase allows reads and the
+// replica has a store lease, since another cluster may otherwise have gone on in this one's place.
+//
+// It first waits a moment for the lease, as a leader does with a command. A replica that has just started, or whose look is
+// a little late, then refuses nobody.
+func (s *Service) withTables(ctx context.Context, shard uint32, f func(*catalog.Reader)) error {
 	for began := time.Now(); ; {
-		var waits bool
+		var refusal *wire.Outcome
+		var lacksOnlyLease bool
 		err := s.readShard(ctx, shard, func(c *catalog.Reader) {
-			if waits = c.RefuseIfStale() != nil && c.RefuseBeforeFirstLook() == nil && time.Since(began) < readLeasePatience; !waits {
+			if refusal = cmp.Or(c.RefuseRead(), c.RefuseIfStale()); refusal == nil {
 				f(c)
 			}
+			lacksOnlyLease = cmp.Or(c.RefuseRead(), c.RefuseBeforeFirstLook()) == nil
 		})
-		if err != nil || !waits {
-			return err
-		}
-		if !(chores.Machine{}).Sleep(ctx, readLeaseEvery) {
-			return ctx.Err()
+		switch {
+		case err != nil || refusal == nil:
+			return statusOfFault(err)
+		case !lacksOnlyLease || time.Since(began) >= readLeasePatience:
+			return statusOfRefusal(refusal.GetRefusal())
+		case !(chores.Machine{}).Sleep(ctx, readLeaseEvery):
+			return statusOfFault(ctx.Err())
 		}
 	}
 }
