@@ -19,6 +19,8 @@ type Append struct {
 	Producer string
 	Sequence uint64
 	From, To uint64
+	// ReadFrom goes with From and To, as for [Ingest.SetReadFrom].
+	ReadFrom *uint64
 
 	// AppendAll sets the rest.
 
@@ -28,9 +30,11 @@ type Append struct {
 	// Version is the first version of the table that has the rows, if they were committed now.
 	Version uint64
 	// Next is the From of the producer's next append to the table, if this one has offsets.
-	// After OutcomeWrongOffset it is the table's stored offset, which after a recovery may be below this From.
+	// After OutcomeWrongOffset it is the table's stored offset, which after a recovery or a drop may be below this From.
 	// If the append failed in any other way, it is From as it was given.
 	Next uint64
+	// ReadAgain comes with OutcomeWrongOffset if the table may lack records from before ReadFrom. Read the log again from Next.
+	ReadAgain bool
 	// SetAside has the runs that came too late for their cells, and were left out of a commit of the others.
 	SetAside []SetAside
 }
@@ -55,7 +59,7 @@ const (
 	// OutcomeSequenceUsed means that the producer has already passed this sequence or these offsets, and Tamp cannot
 	// tell whether with these rows. A writer that is replaying goes on.
 	OutcomeSequenceUsed
-	// OutcomeWrongOffset means that From is not the table's stored offset. Append the records from Next on.
+	// OutcomeWrongOffset means that From is not the table's stored offset, or that ReadAgain is set. Append the records from Next on.
 	OutcomeWrongOffset
 	// OutcomeThrottled means that the table's writers must wait for its merges. Keep the rows for a later call.
 	OutcomeThrottled

@@ -76,7 +76,7 @@ func (f *appending) admit(appends []Append) (admitted []*Append) {
 	}
 	for i := range appends {
 		a := &appends[i]
-		a.Outcome, a.Version, a.Next, a.SetAside = OutcomeRefused, 0, a.From, nil
+		a.Outcome, a.Version, a.Next, a.ReadAgain, a.SetAside = OutcomeRefused, 0, a.From, false, nil
 		switch a.Err = rules.CheckStride(&tampv1.CommitRequest{Producer: a.Producer, Sequence: a.Sequence, Offsets: offsetsOf(a.From, a.To)}); {
 		case a.Err != nil:
 		case a.Write == nil:
@@ -112,7 +112,8 @@ func (f *appending) run(ctx context.Context, a *Append) {
 		a.Next = a.To
 	case OutcomeWrongOffset:
 		if stored, err := f.client.Sequence(ctx, a.Table, a.Producer); err == nil {
-			a.Next = stored
+			verdict, _ := errors.AsType[*VerdictError](a.Err)
+			a.Next, a.ReadAgain = stored, verdict.ReadAgain
 		} else {
 			a.interrupt(err)
 		}
@@ -136,6 +137,7 @@ func (f *appending) try(ctx context.Context, a *Append) (declares bool) {
 		return false
 	}
 	defer ingest.Close()
+	ingest.readFrom = a.ReadFrom
 	runs, err := f.write(ctx, a, ingest)
 	if err != nil {
 		f.packed.expect(-1)

@@ -51,6 +51,8 @@ type VerdictError struct {
 	Reason string
 	// WrongOffset marks the conflict of a commit whose offsets do not begin at the stored one.
 	WrongOffset bool
+	// ReadAgain comes with WrongOffset if they do begin there, but the writer must read the log from there: see [Ingest.SetReadFrom].
+	ReadAgain bool
 	// ClosedRuns names the runs of an invalid commit whose cells take no more rows, and says why.
 	ClosedRuns []*tampv1.ClosedRun
 }
@@ -123,5 +125,5 @@ func commitError(answer *tampv1.Answer) error {
 	if kind == tampv1.VerdictKind_VERDICT_KIND_COMMITTED || kind == tampv1.VerdictKind_VERDICT_KIND_ALREADY_COMMITTED {
 		return nil
 	}
-	return &VerdictError{Kind: kind, Reason: verdict.GetReason(), WrongOffset: verdict.GetWrongOffset(), ClosedRuns: verdict.GetClosedRuns()}
+	return &VerdictError{Kind: kind, Reason: verdict.GetReason(), WrongOffset: verdict.GetWrongOffset(), ReadAgain: verdict.GetReadAgain(), ClosedRuns: verdict.GetClosedRuns()}
 }

@@ -103,7 +103,7 @@ func (c *Client) flushUploaded(ctx context.Context, parts []FlushPart) error {
 func (p *FlushPart) encode(c *call) {
 	c.patient = true
 	request := p.request()
-	request.InputsHash, request.Declare = p.Ingest.hashes.of(p.Producer, p.Runs), p.Ingest.columns.forCommit()
+	p.Ingest.complete(request)
 	c.encodeCommit(request)
 }
 

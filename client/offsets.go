@@ -18,8 +18,22 @@ import (
 //   - A duplicate, if an earlier commit had these very offsets and rows. If it had these offsets and other rows, this one is invalid.
 //   - "Sequence used", if the stored offset has reached to, and Tamp cannot compare the rows.
 //   - A conflict with WrongOffset, in any other case. [Client.Sequence] gives the stored offset.
+//
+// Call [Ingest.SetReadFrom] first, or the commit is refused after a recovery or a restore.
 func (in *Ingest) CommitOffsets(ctx context.Context, producer string, from, to uint64, runs ...*tampv1.Run) (version uint64, err error) {
 	return in.commit(ctx, &tampv1.CommitRequest{Token: in.GetToken(), Runs: runs, Producer: producer, Offsets: &tampv1.Offsets{From: from, To: to}})
+}
+
+// SetReadFrom says that the ingest's commit has all of the table's rows from this offset on. A writer that started at a
+// safe point gives that point. After a recovery or a restore, the table may lack rows from before it. If the offset is
+// past the stored one, the verdict is then a conflict with ReadAgain: read the log again from the stored offset.
+func (in *Ingest) SetReadFrom(offset uint64) { in.readFrom = &offset }
+
+// TrustOffsets lets writers go on from their safe points after a recovery or a restore. Any records that the tables lack
+// from before those points are given up. An empty producer means all. It needs an admin's credential.
+func (c *Client) TrustOffsets(ctx context.Context, producer, prefix string) error {
+	_, err := change(ctx, c, tampv1.TampClient.TrustOffsets, &tampv1.TrustOffsetsRequest{Producer: producer, Prefix: prefix})
+	return err
 }
 
 // Offsets returns a producer's stored offset, or its last sequence, in each table whose name starts with prefix.

@@ -27,8 +27,12 @@ const (
 	// This table has no rows. Its offset is the safe point: every sample before that is in its tenant's table.
 	progressTable = "metrics-progress"
 	// An ingester reads no further while it holds this many samples.
-	maxPending  = 1 << 20
+	maxPending = 1 << 20
+	// An append has a file for each hour, and a commit's size is limited. So a backfill takes several flushes.
+	maxWindows  = 2000
 	callTimeout = 30 * time.Second
+	// A flush waits this long for the tables of new tenants, whose shard may be down.
+	prepareTimeout = 5 * time.Second
 )
 
 // An ingester reads one log. The file stands in for a partition of a Kafka topic, and its offsets count bytes.
@@ -39,8 +43,10 @@ type ingester struct {
 	producer string
 	keep     time.Duration
 
-	// next is the offset to read from.
-	next uint64
+	// start is where this ingester began to read, and next is the offset to read from now.
+	start, next uint64
+	// since takes the place of start for the tables whose offsets have gone back.
+	since map[string]uint64
 	// offsets has what each table had stored when this ingester last heard, and pending its samples from there on.
 	offsets map[string]uint64
 	pending map[string][]sample
@@ -49,7 +55,7 @@ type ingester struct {
 }
 
 func (s service) ingest(ctx context.Context, path string, every, keep time.Duration, replay bool) (err error) {
-	in := &ingester{service: s, producer: filepath.Base(path), keep: keep, pending: map[string][]sample{}, prepared: map[string]bool{}}
+	in := &ingester{service: s, producer: filepath.Base(path), keep: keep, since: map[string]uint64{}, pending: map[string][]sample{}, prepared: map[string]bool{}}
 	if in.file, err = os.Open(path); err != nil {
 		return err
 	}
@@ -61,7 +67,7 @@ func (s service) ingest(ctx context.Context, path string, every, keep time.Durat
 		return fmt.Errorf("an earlier log named %s was longer than this one: give a new log a new name", in.producer)
 	}
 	if !replay {
-		in.next = in.offsets[progressTable]
+		in.start, in.next = in.offsets[progressTable], in.offsets[progressTable]
 	}
 	for tick := time.Tick(every); ; {
 		if err := in.read(); err != nil {
@@ -96,33 +102,82 @@ func (in *ingester) read() error {
 		s.offset, in.next = in.next, in.next+uint64(len(line))
 		if table := tenantPrefix + s.tenant; err != nil {
 			log.Printf("the line at offset %d is left out: %v", s.offset, err)
-		} else if s.offset >= in.offsets[table] {
+		} else if s.offset >= in.readFrom(table) {
 			in.pending[table], held = append(in.pending[table], s), held+1
 		}
 	}
 	return nil
 }
 
+// readFrom returns the offset from which all of a table's samples are pending.
+func (in *ingester) readFrom(table string) uint64 {
+	since, moved := in.since[table]
+	if !moved {
+		since = in.start
+	}
+	return max(since, in.offsets[table])
+}
+
 func (in *ingester) flush(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
 	unprepared := in.prepareTables(ctx)
 	var appends []client.Append
 	for table, samples := range in.pending {
-		if in.prepared[table] {
+		if !in.prepared[table] {
+			continue
+		}
+		if n := fitting(samples); n < len(samples) {
+			appends = append(appends, in.appendOf(table, samples[n].offset, samples[:n]))
+		} else {
 			appends = append(appends, in.appendOf(table, in.next, samples))
 		}
 	}
 	// The samples that are pending now are not yet safe, so this is the point that the flush before has reached.
-	if safe := in.safePoint(); safe > in.offsets[progressTable] {
+	if safe := in.safePoint(); safe > in.readFrom(progressTable) && in.prepared[progressTable] {
 		appends = append(appends, in.appendOf(progressTable, safe, nil))
 	}
-	_ = in.tamp.AppendAll(ctx, appends) // Each append has its own outcome.
+	appending, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	_ = in.tamp.AppendAll(appending, appends) // Each append has its own outcome.
 	failures := []error{unprepared}
 	for _, a := range appends {
 		failures = append(failures, in.settle(a))
 	}
+	if refused := slices.DeleteFunc(appends, func(a client.Append) bool { return !a.ReadAgain }); len(refused) > 0 {
+		failures = append(failures, in.readAgain(ctx, refused))
+	}
 	return errors.Join(failures...)
+}
+
+// fitting returns how many of a table's samples one append can take.
+func fitting(samples []sample) int {
+	windows := map[int64]bool{}
+	for i, s := range samples {
+		if windows[windowOf(s.time)] = true; len(windows) > maxWindows {
+			return i
+		}
+	}
+	return len(samples)
+}
+
+// readAgain goes back in the log, after a recovery or a restore. Other tables may have lost samples too, and their tenants
+// may send no more. So it reads each table's samples from its stored offset.
+func (in *ingester) readAgain(ctx context.Context, refused []client.Append) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	stored, err := in.tamp.Offsets(ctx, in.producer, "metrics")
+	if err != nil {
+		stored = map[string]uint64{}
+	}
+	for _, a := range refused {
+		stored[a.Table] = a.Next
+	}
+	in.next = in.safePoint()
+	clear(in.pending)
+	for table, offset := range stored {
+		in.offsets[table], in.since[table], in.next = offset, offset, min(in.next, offset)
+	}
+	log.Printf("table %s may lack samples, so the log is read again from offset %d", refused[0].Table, in.next)
+	return err
 }
 
 func (in *ingester) safePoint() uint64 {
@@ -135,7 +190,7 @@ func (in *ingester) safePoint() uint64 {
 
 func (in *ingester) appendOf(table string, to uint64, samples []sample) client.Append {
 	return client.Append{
-		Table: table, Producer: in.producer, From: in.offsets[table], To: to,
+		Table: table, Producer: in.producer, From: in.offsets[table], To: to, ReadFrom: new(in.readFrom(table)),
 		Write: func(ctx context.Context, ingest *client.Ingest) ([]*tampv1.Run, error) {
 			return in.upload(ctx, ingest, samples)
 		},
@@ -144,16 +199,16 @@ func (in *ingester) appendOf(table string, to uint64, samples []sample) client.A
 
 // settle forgets the samples that a table now has, whichever replica added them. It returns what an operator should know.
 func (in *ingester) settle(a client.Append) error {
+	if a.Next < a.From {
+		// The table was dropped, or has lost commits. In the second case, the next append is told to read again.
+		in.since[a.Table] = *a.ReadFrom
+	}
 	in.offsets[a.Table] = a.Next
 	in.pending[a.Table] = slices.DeleteFunc(in.pending[a.Table], func(s sample) bool { return s.offset < a.Next })
 	if len(in.pending[a.Table]) == 0 {
 		delete(in.pending, a.Table)
 	}
 	switch {
-	case a.Next < a.From:
-		// A recovery has taken back some commits, so read their lines again.
-		in.next = min(in.safePoint(), a.Next)
-		clear(in.pending)
 	case len(a.SetAside) > 0:
 		return fmt.Errorf("table %s left out the samples from before %v, which have expired", a.Table, time.Unix(a.SetAside[0].Cutoff, 0).UTC())
 	case a.Outcome == client.OutcomeNoTable:
@@ -187,6 +242,8 @@ func (in *ingester) upload(ctx context.Context, ingest *client.Ingest, samples [
 
 // prepareTables makes the tables of new tenants. It also mends one whose ingester was killed before it had set the retention.
 func (in *ingester) prepareTables(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, prepareTimeout)
+	defer cancel()
 	tables := append(slices.Collect(maps.Keys(in.pending)), progressTable)
 	tables = slices.DeleteFunc(tables, func(table string) bool { return in.prepared[table] })
 	failures := make([]error, len(tables))

@@ -19,6 +19,8 @@ import (
 
 	"github.com/quarrystone/tamp/internal/cli"
 	"github.com/quarrystone/tamp/internal/dev/local"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/tableops"
 )
 
 func TestMain(m *testing.M) {
@@ -113,20 +115,101 @@ func (r *rig) query(address net.Addr, query string) (status int, lines []string)
 	return response.StatusCode, slices.Sorted(strings.Lines(string(body)))
 }
 
-func TestEverySampleCountsOnceAlthoughIngestersAreKilled(t *testing.T) {
+func newRig(t *testing.T) *rig {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
-	defer cancel()
+	t.Cleanup(cancel)
 	r := &rig{T: t, ctx: ctx, random: rand.New(rand.NewPCG(1, 2)), want: map[string][]string{}}
 	var err error
 	r.Cluster, err = local.Start(ctx, local.Config{Shards: 2, Workers: 1})
 	r.check(err)
-	defer r.Close()
+	t.Cleanup(func() { r.Close() })
 	t.Setenv("TAMP_CLUSTER", strings.Join(r.Addresses(), ","))
 	t.Setenv("AWS_ACCESS_KEY_ID", r.Credentials.AccessKey)
 	t.Setenv("AWS_SECRET_ACCESS_KEY", r.Credentials.SecretKey)
 	r.log, err = os.Create(filepath.Join(t.TempDir(), "samples-0"))
 	r.check(err)
-	defer r.log.Close()
+	t.Cleanup(func() {
+		for i := range r.ingesters {
+			r.kill(i)
+		}
+		r.log.Close()
+	})
+	return r
+}
+
+// send adds a sample for each tenant.
+func (r *rig) send(tenants ...string) {
+	for _, tenant := range tenants {
+		r.lines++
+		_, err := fmt.Fprintln(r.log, tenant, "cpu", time.Now().Unix(), r.lines)
+		r.check(err)
+	}
+}
+
+func (r *rig) awaitSafe() {
+	r.Helper()
+	end, err := r.log.Seek(0, io.SeekCurrent)
+	r.check(err)
+	r.until("the whole log is safe", func() bool { return r.safePoint() == uint64(end) })
+}
+
+func (r *rig) table(tenant string) *tampv1.Table {
+	table, err := r.Client.GetTable(r.ctx, tenantPrefix+tenant)
+	r.check(err)
+	return table
+}
+
+func (r *rig) wantSamples(tenant string, want uint64) {
+	r.Helper()
+	if r.awaitSafe(); r.table(tenant).GetRows() != want {
+		r.Errorf("tenant %s has %d samples, want %d", tenant, r.table(tenant).GetRows(), want)
+	}
+}
+
+func (r *rig) drop(tenant string) {
+	r.check(r.Client.DropTable(r.ctx, tenantPrefix+tenant, r.table(tenant).GetId()))
+}
+
+func TestARestoredTenantGetsItsSamplesBackAndADroppedOneDoesNot(t *testing.T) {
+	r := newRig(t)
+	r.restart(0)
+	r.send("restored", "dropped")
+	r.awaitSafe()
+	_, err := r.Client.CreateBackup(r.ctx)
+	r.check(err)
+	r.send("restored", "dropped")
+	r.awaitSafe()
+	r.drop("dropped")
+	r.send("dropped")
+	r.wantSamples("dropped", 1)
+
+	r.kill(0)
+	r.drop("restored")
+	_, err = tableops.Cluster{Client: r.Client}.Restore(r.ctx, tableops.RestoreOptions{Table: tenantPrefix + "restored", Backup: "latest"})
+	r.check(err)
+	r.restart(0)
+	r.send("restored", "dropped")
+	r.wantSamples("restored", 3)
+	r.wantSamples("dropped", 2)
+}
+
+func TestABackfillOfMoreHoursThanOneCommitHoldsGetsThrough(t *testing.T) {
+	r := newRig(t)
+	var backfill strings.Builder
+	for hours := range int64(10_100) {
+		fmt.Fprintln(&backfill, "old cpu", time.Now().Unix()-(hours+48)*windowSeconds, 1)
+	}
+	_, err := r.log.WriteString(backfill.String())
+	r.check(err)
+	r.send("old", "other")
+	r.restart(0)
+	r.wantSamples("old", 1)
+	r.wantSamples("other", 1)
+}
+
+func TestEverySampleCountsOnceAlthoughIngestersAreKilled(t *testing.T) {
+	r := newRig(t)
+	ctx := r.ctx
 
 	// The querier starts before there is any tenant.
 	s, err := connect(ctx)
@@ -136,11 +219,6 @@ func TestEverySampleCountsOnceAlthoughIngestersAreKilled(t *testing.T) {
 	r.check(err)
 	go func() { _ = s.serve(ctx, listener) }()
 
-	defer func() {
-		for i := range r.ingesters {
-			r.kill(i)
-		}
-	}()
 	for round := range 40 {
 		before := r.safePoint()
 		r.write(2 + round/2)
@@ -157,9 +235,7 @@ func TestEverySampleCountsOnceAlthoughIngestersAreKilled(t *testing.T) {
 			r.until("the ingesters have moved on", func() bool { return r.safePoint() > before })
 		}
 	}
-	end, err := r.log.Seek(0, io.SeekCurrent)
-	r.check(err)
-	r.until("the whole log is safe", func() bool { return r.safePoint() == uint64(end) })
+	r.awaitSafe()
 
 	// A last sample for each tenant shows when the querier has its newest version.
 	tables, err := r.Client.ListTables(ctx, tenantPrefix)

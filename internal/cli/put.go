@@ -31,6 +31,7 @@ type putCmd struct {
 	Sequence    uint64  `placeholder:"N" nonzero:"" commandLineOnly:"" help:"1 for the producer's first put to the table, then 2, and so on."`
 	From        *uint64 `placeholder:"OFFSET" and:"offsets" commandLineOnly:"" help:"For rows from a log: the producer's stored offset in the table, which is at first 0."`
 	To          *uint64 `placeholder:"OFFSET" and:"offsets" commandLineOnly:"" help:"The offset of the first record that this put does not cover. The table stores it."`
+	ReadFrom    *uint64 `placeholder:"OFFSET" commandLineOnly:"" help:"The offset from which the log was read. After a recovery or a restore it is needed, and may not be past --from."`
 	Replace     string  `placeholder:"GUARD" commandLineOnly:"" help:"Put these rows in place of the cells that \"tamp scan --guard\" read, unless those were written to since."`
 	Yes         bool    `short:"y" commandLineOnly:"" help:"With --replace: go ahead, although there are fewer rows than the scan read."`
 	connectFlags
@@ -108,10 +109,12 @@ func (c *putCmd) checkProducer() error {
 		return usagef("--sequence, --from and --to need --producer")
 	case c.Producer != "" && !numbered:
 		return usagef("--producer needs --sequence, or else --from and --to")
+	case c.To == nil && c.ReadFrom != nil:
+		return usagef("--read-from needs --from and --to")
 	case c.To == nil:
 		return nil
 	}
-	if err := rules.CheckStride(&tampv1.CommitRequest{Producer: c.Producer, Sequence: c.Sequence, Offsets: &tampv1.Offsets{From: *c.From, To: *c.To}}); err != nil {
+	if err := rules.CheckStride(&tampv1.CommitRequest{Producer: c.Producer, Sequence: c.Sequence, Offsets: &tampv1.Offsets{From: *c.From, To: *c.To, ReadFrom: c.ReadFrom}}); err != nil {
 		return usagef("%v", err)
 	}
 	return nil
@@ -232,6 +235,9 @@ func (c *putCmd) uploadAndCommit(ctx context.Context, conn *connection, store wo
 	}
 	if err := checkConsent(read, runs, ingest.GetTable().GetMergeRule() == tampv1.MergeRule_MERGE_RULE_NEWEST_WINS); err != nil {
 		return err
+	}
+	if c.ReadFrom != nil {
+		ingest.SetReadFrom(*c.ReadFrom)
 	}
 	commitCtx, cancel := conn.Bound(ctx)
 	defer cancel()

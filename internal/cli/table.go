@@ -20,19 +20,20 @@ type tableCmd struct {
 	Alter   tableAlterCmd   `cmd:"" help:"Change a table's policy, or pause its merging or deleting."`
 	Drop    tableDropCmd    `cmd:"" help:"Drop a table. Its files are deleted after the delete delay."`
 
-	Merge       tableMergeCmd       `cmd:"" help:"Merge a table, or some of its cells, without waiting for more runs."`
-	Retain      tableRetainCmd      `cmd:"" help:"Set how long a table keeps its windows."`
-	DropWindows tableDropWindowsCmd `cmd:"" help:"Drop some windows or a partition."`
-	DeleteRows  tableDeleteRowsCmd  `cmd:"" help:"Delete the rows that have some keys, or that meet a predicate."`
-	Deletions   tableDeletionsCmd   `cmd:"" help:"Show how far deletions of rows are, or cancel one."`
-	Restore     tableRestoreCmd     `cmd:"" help:"Make a new table from what one had, in a backup or at some time."`
-	Bounds      tableBoundsCmd      `cmd:"" help:"Show or choose the columns by which a Parquet table's files are pruned."`
-	Downsample  tableDownsampleCmd  `cmd:"" help:"Have the workers make a table's old rows fewer."`
-	DropColumns tableDropColumnsCmd `cmd:"" help:"Drop some columns of a Parquet table."`
-	Tie         tableTieCmd         `cmd:"" help:"Tie a Parquet table's partitions or windows to its columns."`
-	Rebuild     tableRebuildCmd     `cmd:"" help:"Merge a table's missing or damaged files again, from the files that they were merged from."`
-	ReplaceFile tableReplaceFileCmd `cmd:"" help:"Replace a quarantined file by a sound copy."`
-	RemoveFile  tableRemoveFileCmd  `cmd:"" help:"Take a lost or damaged file, and so its rows, out of a table."`
+	Merge        tableMergeCmd        `cmd:"" help:"Merge a table, or some of its cells, without waiting for more runs."`
+	Retain       tableRetainCmd       `cmd:"" help:"Set how long a table keeps its windows."`
+	DropWindows  tableDropWindowsCmd  `cmd:"" help:"Drop some windows or a partition."`
+	DeleteRows   tableDeleteRowsCmd   `cmd:"" help:"Delete the rows that have some keys, or that meet a predicate."`
+	Deletions    tableDeletionsCmd    `cmd:"" help:"Show how far deletions of rows are, or cancel one."`
+	Restore      tableRestoreCmd      `cmd:"" help:"Make a new table from what one had, in a backup or at some time."`
+	TrustOffsets tableTrustOffsetsCmd `cmd:"" help:"After a recovery or a restore, let the writers of logs go on from their safe points."`
+	Bounds       tableBoundsCmd       `cmd:"" help:"Show or choose the columns by which a Parquet table's files are pruned."`
+	Downsample   tableDownsampleCmd   `cmd:"" help:"Have the workers make a table's old rows fewer."`
+	DropColumns  tableDropColumnsCmd  `cmd:"" help:"Drop some columns of a Parquet table."`
+	Tie          tableTieCmd          `cmd:"" help:"Tie a Parquet table's partitions or windows to its columns."`
+	Rebuild      tableRebuildCmd      `cmd:"" help:"Merge a table's missing or damaged files again, from the files that they were merged from."`
+	ReplaceFile  tableReplaceFileCmd  `cmd:"" help:"Replace a quarantined file by a sound copy."`
+	RemoveFile   tableRemoveFileCmd   `cmd:"" help:"Take a lost or damaged file, and so its rows, out of a table."`
 }
 
 type tableArg struct {

@@ -40,3 +40,29 @@ func (c *tableOffsetsCmd) Run(ctx context.Context, out *console) error {
 		return g.flush()
 	})
 }
+
+type tableTrustOffsetsCmd struct {
+	Producer string `placeholder:"NAME" commandLineOnly:"" help:"Only this producer's commits."`
+	Prefix   string `placeholder:"TEXT" commandLineOnly:"" help:"Only in tables whose names start with this, including those that are made later."`
+	All      bool   `commandLineOnly:"" help:"Every producer's commits, in every table."`
+	connectFlags
+}
+
+func (*tableTrustOffsetsCmd) Help() string {
+	return `After a recovery or a restore, a table may lack records from before its writer's safe point. So it takes a commit with offsets only if the writer has read the log from the table's stored offset. This command ends that check.
+
+Run it once the writers have read their logs again and caught up. Any record that a table still lacks is then skipped for good.`
+}
+
+func (c *tableTrustOffsetsCmd) Run(ctx context.Context, out *console) error {
+	if c.All == (c.Producer != "" || c.Prefix != "") {
+		return usagef("give --producer, --prefix or both, or else --all")
+	}
+	return c.call(ctx, func(ctx context.Context, conn *connection) error {
+		err := conn.TrustOffsets(ctx, c.Producer, c.Prefix)
+		if err == nil {
+			fmt.Fprintln(out.stdout, "Those writers may now go on from their safe points.")
+		}
+		return err
+	})
+}

@@ -73,7 +73,7 @@ func (c *tableRestoreCmd) print(out *console, r tableops.RestoreReport) error {
 	if len(r.Producers) == 0 {
 		return nil
 	}
-	fmt.Fprintln(out.stdout, `The numbers below are sequences. A producer that commits offsets goes on from the one that "tamp table offsets" gives.`)
+	fmt.Fprintln(out.stdout, `The numbers below are sequences. A writer of a log must read it again from the offset that "tamp table offsets" gives. Once it has caught up, run "tamp table trust-offsets".`)
 	g := newGrid(out.stdout, "PRODUCER", "REPLAY FROM")
 	for _, s := range r.Producers {
 		g.row(s.Producer, s.Last+1)

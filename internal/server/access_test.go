@@ -34,7 +34,7 @@ var mayCall = map[string]string{
 	"Commit": "writer worker", "commit": "writer worker", "FindObject": "writer worker",
 	"ListFiles": "reader writer", "ListMany": "reader writer", "GetTable": "reader writer", "ListTables": "reader writer", "ListJobs": "reader writer",
 	"PruneFiles": "reader writer", "BeginEdition": "reader writer", "ClaimKey": "writer", "GetSchema": "reader writer", "DeclareSchema": "writer",
-	"FollowTables": "reader writer", "ListOffsets": "reader writer",
+	"FollowTables": "reader writer", "ListOffsets": "reader writer", "TrustOffsets": "",
 	"CreateTable": "", "AlterTable": "", "DropTable": "", "CancelJob": "",
 	"DeleteRows": "", "ListDeletions": "", "CancelDeletion": "",
 	"CreateCredential": "", "RevokeCredential": "", "ListCredentials": "",

@@ -84,8 +84,10 @@ type RareResult struct {
 	Columns     *NewColumns `protobuf:"bytes,720,opt,name=columns,proto3" json:"columns,omitempty"`
 	ReadVersion *uint64     `protobuf:"varint,750,opt,name=read_version,json=readVersion,proto3,oneof" json:"read_version,omitempty"`
 	// Set if the commit has offsets. The result's sequence is where they end.
-	From  *uint64      `protobuf:"varint,670,opt,name=from,proto3,oneof" json:"from,omitempty"`
-	Slice *SliceResult `protobuf:"bytes,5,opt,name=slice,proto3" json:"slice,omitempty"`
+	From *uint64 `protobuf:"varint,670,opt,name=from,proto3,oneof" json:"from,omitempty"`
+	// It is ignored below level 6.
+	ReadFrom *uint64      `protobuf:"varint,780,opt,name=read_from,json=readFrom,proto3,oneof" json:"read_from,omitempty"`
+	Slice    *SliceResult `protobuf:"bytes,5,opt,name=slice,proto3" json:"slice,omitempty"`
 	// Some of its files are in packs. It then has a fault too, for members that are below level 5.
 	Packed bool `protobuf:"varint,900,opt,name=packed,proto3" json:"packed,omitempty"`
 	// Some file begins with the key that ends the one before it. This too comes with a fault.
@@ -176,6 +178,13 @@ func (x *RareResult) GetReadVersion() uint64 {
 func (x *RareResult) GetFrom() uint64 {
 	if x != nil && x.From != nil {
 		return *x.From
+	}
+	return 0
+}
+
+func (x *RareResult) GetReadFrom() uint64 {
+	if x != nil && x.ReadFrom != nil {
+		return *x.ReadFrom
 	}
 	return 0
 }
@@ -601,7 +610,7 @@ var File_internal_wire_lease_proto protoreflect.FileDescriptor
 
 const file_internal_wire_lease_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/wire/lease.proto\x12\ttamp.wire\x1a\x19internal/wire/slice.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1bproto/tamp/v1/rebuild.proto\"\xaf\x03\n" +
+	"\x19internal/wire/lease.proto\x12\ttamp.wire\x1a\x19internal/wire/slice.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1bproto/tamp/v1/rebuild.proto\"\xe0\x03\n" +
 	"\n" +
 	"RareResult\x12\x14\n" +
 	"\x05fault\x18\x01 \x01(\tR\x05fault\x12\x1a\n" +
@@ -611,13 +620,16 @@ const file_internal_wire_lease_proto_rawDesc = "" +
 	"\arebuild\x18\x80\x05 \x01(\x0e2\x10.tamp.v1.RebuildR\arebuild\x120\n" +
 	"\acolumns\x18\xd0\x05 \x01(\v2\x15.tamp.wire.NewColumnsR\acolumns\x12'\n" +
 	"\fread_version\x18\xee\x05 \x01(\x04H\x00R\vreadVersion\x88\x01\x01\x12\x18\n" +
-	"\x04from\x18\x9e\x05 \x01(\x04H\x01R\x04from\x88\x01\x01\x12,\n" +
+	"\x04from\x18\x9e\x05 \x01(\x04H\x01R\x04from\x88\x01\x01\x12!\n" +
+	"\tread_from\x18\x8c\x06 \x01(\x04H\x02R\breadFrom\x88\x01\x01\x12,\n" +
 	"\x05slice\x18\x05 \x01(\v2\x16.tamp.wire.SliceResultR\x05slice\x12\x17\n" +
 	"\x06packed\x18\x84\a \x01(\bR\x06packed\x12\x1e\n" +
 	"\n" +
 	"splits_key\x18\x85\a \x01(\bR\tsplitsKeyB\x0f\n" +
 	"\r_read_versionB\a\n" +
-	"\x05_from\"e\n" +
+	"\x05_fromB\f\n" +
+	"\n" +
+	"_read_from\"e\n" +
 	"\n" +
 	"NewColumns\x12\x18\n" +
 	"\aextends\x18\x01 \x01(\x06R\aextends\x12%\n" +

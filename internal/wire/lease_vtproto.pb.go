@@ -75,6 +75,13 @@ func (m *RareResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.ReadFrom != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ReadFrom))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.ReadVersion != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ReadVersion))
 		i--
@@ -526,6 +533,9 @@ func (m *RareResult) SizeVT() (n int) {
 	if m.ReadVersion != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ReadVersion))
 	}
+	if m.ReadFrom != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ReadFrom))
+	}
 	if m.Packed {
 		n += 3
 	}
@@ -958,6 +968,26 @@ func (m *RareResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReadVersion = &v
+		case 780:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadFrom", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReadFrom = &v
 		case 900:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Packed", wireType)

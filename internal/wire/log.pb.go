@@ -160,6 +160,7 @@ type Command struct {
 	//	*Command_ReservePaths
 	//	*Command_ReleaseUnneeded
 	//	*Command_SubmitJob
+	//	*Command_TrustOffsets
 	Op            isCommand_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -687,6 +688,15 @@ func (x *Command) GetSubmitJob() *v1.SubmitJobRequest {
 	return nil
 }
 
+func (x *Command) GetTrustOffsets() *TrustOffsets {
+	if x != nil {
+		if x, ok := x.Op.(*Command_TrustOffsets); ok {
+			return x.TrustOffsets
+		}
+	}
+	return nil
+}
+
 type isCommand_Op interface {
 	isCommand_Op()
 }
@@ -913,6 +923,10 @@ type Command_SubmitJob struct {
 	SubmitJob *v1.SubmitJobRequest `protobuf:"bytes,33,opt,name=submit_job,json=submitJob,proto3,oneof"`
 }
 
+type Command_TrustOffsets struct {
+	TrustOffsets *TrustOffsets `protobuf:"bytes,780,opt,name=trust_offsets,json=trustOffsets,proto3,oneof"`
+}
+
 func (*Command_Result) isCommand_Op() {}
 
 func (*Command_Renew) isCommand_Op() {}
@@ -1012,6 +1026,8 @@ func (*Command_ReservePaths) isCommand_Op() {}
 func (*Command_ReleaseUnneeded) isCommand_Op() {}
 
 func (*Command_SubmitJob) isCommand_Op() {}
+
+func (*Command_TrustOffsets) isCommand_Op() {}
 
 // Reports on a table's garbage records, which are numbered from 1 in the order made. Only condemned ones count.
 type Collected struct {
@@ -1376,12 +1392,12 @@ var File_internal_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_wire_log_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/wire/log.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x1cinternal/wire/deletion.proto\x1a internal/wire/downsampling.proto\x1a\x1binternal/wire/erasure.proto\x1a\x1ainternal/wire/import.proto\x1a\x17internal/wire/job.proto\x1a\x18internal/wire/join.proto\x1a\x19internal/wire/lease.proto\x1a\x1dinternal/wire/migration.proto\x1a\x18internal/wire/pack.proto\x1a\x1ainternal/wire/record.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1cinternal/wire/reprieve.proto\x1a\x1binternal/wire/rewrite.proto\x1a\x1binternal/wire/salvage.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1cproto/tamp/v1/deletion.proto\x1a\x1bproto/tamp/v1/iceberg.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x18proto/tamp/v1/once.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x18proto/tamp/v1/tamp.proto\"\x80\x01\n" +
+	"\x17internal/wire/log.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x1cinternal/wire/deletion.proto\x1a internal/wire/downsampling.proto\x1a\x1binternal/wire/erasure.proto\x1a\x1ainternal/wire/import.proto\x1a\x17internal/wire/job.proto\x1a\x18internal/wire/join.proto\x1a\x19internal/wire/lease.proto\x1a\x1dinternal/wire/migration.proto\x1a\x18internal/wire/pack.proto\x1a\x1ainternal/wire/record.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1cinternal/wire/reprieve.proto\x1a\x1binternal/wire/rewrite.proto\x1a\x1einternal/wire/safepoints.proto\x1a\x1binternal/wire/salvage.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x19proto/tamp/v1/adopt.proto\x1a\x1cproto/tamp/v1/deletion.proto\x1a\x1bproto/tamp/v1/iceberg.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x18proto/tamp/v1/once.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x18proto/tamp/v1/tamp.proto\"\x80\x01\n" +
 	"\x05Entry\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12.\n" +
 	"\bcommands\x18\x02 \x03(\v2\x12.tamp.wire.CommandR\bcommands\x12\x15\n" +
 	"\x06age_ms\x18\x03 \x01(\x03R\x05ageMs\x12\x17\n" +
-	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\"\xc7\x17\n" +
+	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\"\x88\x18\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12\x15\n" +
 	"\x05level\x18\x96\x01 \x01(\rR\x05level\x123\n" +
@@ -1447,7 +1463,8 @@ const file_internal_wire_log_proto_rawDesc = "" +
 	"\rreserve_paths\x18\x1f \x01(\v2\x17.tamp.wire.ReservePathsH\x00R\freservePaths\x12L\n" +
 	"\x10release_unneeded\x18  \x01(\v2\x1f.tamp.v1.ReleaseUnneededRequestH\x00R\x0freleaseUnneeded\x12:\n" +
 	"\n" +
-	"submit_job\x18! \x01(\v2\x19.tamp.v1.SubmitJobRequestH\x00R\tsubmitJobB\x04\n" +
+	"submit_job\x18! \x01(\v2\x19.tamp.v1.SubmitJobRequestH\x00R\tsubmitJob\x12?\n" +
+	"\rtrust_offsets\x18\x8c\x06 \x01(\v2\x17.tamp.wire.TrustOffsetsH\x00R\ftrustOffsetsB\x04\n" +
 	"\x02opJ\x04\b\x02\x10\x03J\x04\bd\x10e\"\xa0\x01\n" +
 	"\tCollected\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x18\n" +
@@ -1538,6 +1555,7 @@ var file_internal_wire_log_proto_goTypes = []any{
 	(*ReservePaths)(nil),               // 48: tamp.wire.ReservePaths
 	(*v1.ReleaseUnneededRequest)(nil),  // 49: tamp.v1.ReleaseUnneededRequest
 	(*v1.SubmitJobRequest)(nil),        // 50: tamp.v1.SubmitJobRequest
+	(*TrustOffsets)(nil),               // 51: tamp.wire.TrustOffsets
 }
 var file_internal_wire_log_proto_depIdxs = []int32{
 	1,  // 0: tamp.wire.Entry.commands:type_name -> tamp.wire.Command
@@ -1590,11 +1608,12 @@ var file_internal_wire_log_proto_depIdxs = []int32{
 	48, // 47: tamp.wire.Command.reserve_paths:type_name -> tamp.wire.ReservePaths
 	49, // 48: tamp.wire.Command.release_unneeded:type_name -> tamp.v1.ReleaseUnneededRequest
 	50, // 49: tamp.wire.Command.submit_job:type_name -> tamp.v1.SubmitJobRequest
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	51, // 50: tamp.wire.Command.trust_offsets:type_name -> tamp.wire.TrustOffsets
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_log_proto_init() }
@@ -1617,6 +1636,7 @@ func file_internal_wire_log_proto_init() {
 	file_internal_wire_recovery_proto_init()
 	file_internal_wire_reprieve_proto_init()
 	file_internal_wire_rewrite_proto_init()
+	file_internal_wire_safepoints_proto_init()
 	file_internal_wire_salvage_proto_init()
 	file_internal_wire_log_proto_msgTypes[1].OneofWrappers = []any{
 		(*Command_Result)(nil),
@@ -1669,6 +1689,7 @@ func file_internal_wire_log_proto_init() {
 		(*Command_ReservePaths)(nil),
 		(*Command_ReleaseUnneeded)(nil),
 		(*Command_SubmitJob)(nil),
+		(*Command_TrustOffsets)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

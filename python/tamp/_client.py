@@ -245,6 +245,7 @@ class Client:
         producer: str = "",
         sequence: int = 0,
         offsets: tuple[int, int] | None = None,
+        read_from: int | None = None,
         partition: "Partitions | None" = None,
         window: "Windows | None" = None,
     ) -> Appended:
@@ -256,12 +257,10 @@ class Client:
         One that Tamp cannot compare with the original raises SequenceUsedError.
         A writer that reads a log gives offsets in place of a sequence: the one that the table has stored, which is at
         first 0, and that of the first record which the rows do not cover. Another start raises WrongOffsetError.
+        read_from is the offset from which it has read the log. After a recovery or a restore, the table demands it.
         """
-        return self._commit(
-            Append(
-                table, rows, producer=producer, sequence=sequence, offsets=offsets, partition=partition, window=window
-            )
-        )
+        step = Append(table, rows, producer=producer, sequence=sequence, offsets=offsets, read_from=read_from)
+        return self._commit(dataclasses.replace(step, partition=partition, window=window))
 
     def replace(
         self,
@@ -271,6 +270,7 @@ class Client:
         producer: str = "",
         sequence: int = 0,
         offsets: tuple[int, int] | None = None,
+        read_from: int | None = None,
         partition: "Partitions | None" = None,
         window: "Windows | None" = None,
         remove_rows: bool = False,
@@ -287,10 +287,8 @@ class Client:
             partition = replacement.partition(bool(rows.num_rows))
         if window is None and not read._options.window_by:
             window = replacement.window(bool(rows.num_rows))
-        cells = Append(
-            read.table, rows, producer=producer, sequence=sequence, offsets=offsets, partition=partition, window=window
-        )
-        return self._commit(dataclasses.replace(cells, _replaces=replacement))
+        step = Append(read.table, rows, producer=producer, sequence=sequence, offsets=offsets, read_from=read_from)
+        return self._commit(dataclasses.replace(step, partition=partition, window=window, _replaces=replacement))
 
     def _commit(self, append: Append) -> Appended:
         [outcome] = flush(self._nodes, self._write, self._writer.upload_kept, [append])

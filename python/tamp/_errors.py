@@ -26,7 +26,13 @@ class WrongOffsetError(Error):
     """The offsets do not begin at the one that the table has stored for the producer, so nothing was added.
 
     Client.sequence gives that offset. Append the log's records from there on.
+    read_again means that they do begin there, but the table may lack records from before read_from, after a recovery
+    or a restore. Read the log again from the stored offset.
     """
+
+    def __init__(self, message: str, read_again: bool = False) -> None:
+        super().__init__(message)
+        self.read_again = read_again
 
 
 class RefusedError(Error):

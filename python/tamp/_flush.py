@@ -52,6 +52,7 @@ class Append:
     producer: str = ""
     sequence: int = 0
     offsets: tuple[int, int] | None = None
+    read_from: int | None = None
     partition: "Partitions | None" = None
     window: "Windows | None" = None
     # Set by Client.replace: the cells that the rows take the place of.
@@ -61,6 +62,8 @@ class Append:
         if self.offsets is not None:
             if not self.producer or self.sequence:
                 raise ValueError("offsets go with a producer, in place of a sequence")
+        elif self.read_from is not None:
+            raise ValueError("read_from goes with offsets")
         elif bool(self.producer) != bool(self.sequence):
             raise ValueError("give a producer and a sequence from 1 together, or a producer and offsets")
 
@@ -138,13 +141,18 @@ def _checked(append: Append) -> _Part:
     try:
         check_in_order(append.rows, partition=append.partition, window=append.window)
         partition, window = checked_cell(append.partition, append.window)
+        offsets = None if append.offsets is None else offset_pair(append.offsets)
+        read_from = append.read_from
+        if offsets and read_from is not None:
+            read_from = whole_number("read_from", read_from, range(offsets[1] + 1))
         return _Part(
             replace(
                 append,
                 table=name("the table's name", append.table),
                 producer=text("the producer", append.producer),
                 sequence=whole_number("the sequence", append.sequence, range(1 << 64)),
-                offsets=None if append.offsets is None else offset_pair(append.offsets),
+                offsets=offsets,
+                read_from=read_from,
                 partition=partition,
                 window=window,
                 rows=as_table(append.rows),
@@ -271,12 +279,16 @@ def in_parallel(upload: Callable[[_Item], _Result], items: Sequence[_Item]) -> l
         return list(pool.map(upload, items))
 
 
+def _offsets_message(first: int, last: int, read_from: int | None) -> Message:
+    return {"from": first, "to": last} | ({} if read_from is None else {"read_from": read_from})
+
+
 def _commit(nodes: Nodes, written: Sequence[tuple[_Part, Grant, list[Message]]], held: set[Grant]) -> None:
     if not written:
         return
     requests = [
         {"token": lease.granted["token"], "runs": runs, "producer": p.append.producer, "sequence": p.append.sequence}
-        | ({"offsets": dict(zip(("from", "to"), p.append.offsets, strict=True))} if p.append.offsets else {})
+        | ({"offsets": _offsets_message(*p.append.offsets, p.append.read_from)} if p.append.offsets else {})
         | ({"replace": p.append._replaces.message()} if p.append._replaces else {})
         | ({"declare": [lease.declaration]} if lease.declaration else {})
         for p, lease, runs in written
@@ -310,7 +322,7 @@ def _outcome(part: _Part, answer: Message | Error) -> Appended | Error | None:
                 f'nothing was added: {part.leases} leases in a row ended before their commit. See "tamp status"'
             )
         case "CONFLICT" if verdict.get("wrong_offset"):
-            return WrongOffsetError(f"nothing was added: {verdict['reason']}")
+            return WrongOffsetError(f"nothing was added: {verdict['reason']}", bool(verdict.get("read_again")))
         case "CONFLICT":
             return ConflictError(f"nothing was changed: {verdict['reason']}")
         case "INVALID" if verdict.get("packs_refused") and not part.packs_refused:

@@ -44,3 +44,19 @@ def test_bad_offsets_add_nothing(client: tamp.Client, table: str, offsets: Any) 
     with pytest.raises(ValueError, match="go with a producer"):
         client.append(table, ROWS, producer="p", sequence=1, offsets=offsets)
     assert count(client, table) == 0
+
+
+def test_a_restored_table_has_its_writer_read_again(client: tamp.Client, table: str, command: Any) -> None:
+    client.create_table(table, ROWS.schema, sort_by=["k"])
+    client.append(table, ROWS, producer="log", offsets=(0, 100), read_from=50)
+    copy = f"{table}-copy"
+    command("backup", "create")
+    command("table", "restore", table, "--backup", "latest", "--as", copy)
+    with pytest.raises(tamp.WrongOffsetError, match="again from 100") as refused:
+        client.append(copy, ROWS, producer="log", offsets=(100, 600), read_from=500)
+    assert refused.value.read_again
+    with pytest.raises(tamp.WrongOffsetError) as refused:
+        client.append(copy, ROWS, producer="log", offsets=(500, 600), read_from=500)
+    assert not refused.value.read_again
+    client.append(copy, ROWS, producer="log", offsets=(100, 600), read_from=100)
+    assert count(client, copy) == 4

@@ -86,6 +86,7 @@ func (ap *applier) createTable(spec *tampv1.TableSpec, importName string) *wire.
 		}
 		ap.tables.name(t)
 		ap.tables.noteCopy(t)
+		ap.history.doubtOffsetsOfCopy(t)
 	}
 	return &wire.Outcome{Table: t.Info()}
 }

@@ -111,6 +111,7 @@ func (ap *applier) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
 	}
 	ap.tables.noteCopy(t)
 	ap.history.noteDropOfTable(t)
+	ap.history.endDoubtsOfDropped(t)
 	ap.cancelIn(t, func(Span) bool { return true })
 	ap.closeIngests(t)
 	ap.dropCells(t, &tampv1.Cells{})

@@ -51,6 +51,11 @@ func (ap *applier) commitIngest(l *lease, req *wire.Result, from Origin, origina
 	if answer := ap.judgeSequence(l, req); answer != nil {
 		return answer
 	}
+	if original == nil {
+		if answer := ap.judgeReadFrom(l, req); answer != nil {
+			return answer
+		}
+	}
 	if answer := ap.judgeReadVersion(t, req); answer != nil {
 		return answer
 	}

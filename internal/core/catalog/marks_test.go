@@ -29,7 +29,7 @@ func (c *backedUp) ingestInto(cells []Cell) (*tampv1.CommitRequest, []string) {
 	req := &tampv1.CommitRequest{Token: c.do(&wire.Command{Op: &wire.Command_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: "t"}}}).GetLease().GetToken()}
 	var paths []string
 	for i, cell := range cells {
-		paths = append(paths, fmt.Sprint(rules.Prefix("tamp", rules.MaxShards, req.Token), i))
+		paths = append(paths, fmt.Sprint(rules.Prefix("tamp", c.Reader().Table("t").ID(), req.Token), i))
 		req.Runs = append(req.Runs, &tampv1.Run{Partition: cell.Partition, Window: cell.Window, Files: []*tampv1.File{{Path: paths[i], Bytes: 1, Rows: 1}}})
 	}
 	return req, paths

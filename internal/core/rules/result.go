@@ -63,6 +63,8 @@ func CheckStride(req *tampv1.CommitRequest) error {
 		return errors.New("give a sequence or offsets, not both")
 	case o.GetTo() <= o.GetFrom():
 		return fmt.Errorf("the offsets go from %d to %d, and must rise: the second is that of the first record which the commit does not cover", o.GetFrom(), o.GetTo())
+	case o.GetReadFrom() > o.GetTo():
+		return fmt.Errorf("the commit ends at offset %d, so its writer cannot have read from %d", o.GetTo(), o.GetReadFrom())
 	}
 	return atMost("an offset", req.GetOffsets().GetTo(), maxSequence)
 }
@@ -73,6 +75,11 @@ func CheckProducer(name string) error {
 		return errors.New("the producer's name is empty")
 	}
 	return checkText("the producer", name, maxLabelBytes)
+}
+
+// CheckTrustOffsets allows an empty producer, which means all.
+func CheckTrustOffsets(req *wire.TrustOffsets) error {
+	return cmp.Or(checkText("the producer", req.GetProducer(), maxLabelBytes), checkText("the prefix", req.GetPrefix(), maxLabelBytes))
 }
 
 func checkFile(f *tampv1.File) error {
@@ -166,7 +173,7 @@ func (p *Packer) Pack(req *tampv1.CommitRequest) string {
 	}
 	if o := req.GetOffsets(); o != nil {
 		r.Rare = cmp.Or(r.Rare, &wire.RareResult{})
-		r.Rare.From, r.Sequence = new(o.GetFrom()), o.GetTo()
+		r.Rare.From, r.Rare.ReadFrom, r.Sequence = new(o.GetFrom()), o.ReadFrom, o.GetTo()
 	}
 	if packed {
 		r.Rare = cmp.Or(r.Rare, &wire.RareResult{})

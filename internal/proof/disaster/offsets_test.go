@@ -8,7 +8,7 @@ import (
 
 // putStretch commits a row whose key and value are where its offsets end.
 func (o operator) putStretch(table string, from, to uint64) error {
-	_, err := o.run(fmt.Sprintf(`{"key": "%04d", "value": "%[1]d"}`, to), "put", table, "--producer", "log", "--from", fmt.Sprint(from), "--to", fmt.Sprint(to))
+	_, err := o.run(fmt.Sprintf(`{"key": "%04d", "value": "%[1]d"}`, to), "put", table, "--producer", "log", "--from", fmt.Sprint(from), "--to", fmt.Sprint(to), "--read-from", fmt.Sprint(from))
 	return err
 }
 

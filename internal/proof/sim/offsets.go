@@ -26,6 +26,7 @@ func (w *writer) stepFrom(stored uint64, request *tampv1.CommitRequest) {
 	if w.oneIn(10) {
 		request.Offsets.From, request.Offsets.To = stored+1, request.Offsets.To+1
 	}
+	request.Offsets.ReadFrom = new(request.Offsets.From)
 }
 
 func endOfStep(request *tampv1.CommitRequest) uint64 {

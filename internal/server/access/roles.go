@@ -85,6 +85,7 @@ var methodRules = map[string]rule{
 	tampv1.Tamp_DeleteRows_FullMethodName:          admins,
 	tampv1.Tamp_CancelDeletion_FullMethodName:      admins,
 	tampv1.Tamp_ListDeletions_FullMethodName:       admins | onlyReads, // They name whom they have erased.
+	tampv1.Tamp_TrustOffsets_FullMethodName:        admins,
 	tampv1.Tamp_DropTable_FullMethodName:           admins,
 	tampv1.Tamp_SubmitJob_FullMethodName:           writers | changes,
 	tampv1.Tamp_ListUnneeded_FullMethodName:        readers,

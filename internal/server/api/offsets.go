@@ -1,12 +1,15 @@
 package api
 
 import (
+	"context"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -57,4 +60,21 @@ func (s *Service) sendOffsets(shard uint32, req *tampv1.ListOffsetsRequest, stre
 		part = &tampv1.ListOffsetsResponse{}
 		return send(full)
 	})
+}
+
+// TrustOffsets implements tampv1.TampServer. A shard that is down does not keep the others from it.
+func (s *Service) TrustOffsets(ctx context.Context, req *tampv1.TrustOffsetsRequest) (*tampv1.TrustOffsetsResponse, error) {
+	genesis, err := s.genesis()
+	if err != nil {
+		return nil, err
+	}
+	var shards errgroup.Group
+	for shard := range genesis.GetShards() {
+		shards.Go(func() error {
+			trust := &wire.TrustOffsets{Shard: shard, Producer: req.GetProducer(), Prefix: req.GetPrefix()}
+			_, err := s.command(ctx, &wire.Command{Op: &wire.Command_TrustOffsets{TrustOffsets: trust}})
+			return err
+		})
+	}
+	return &tampv1.TrustOffsetsResponse{}, shards.Wait()
 }

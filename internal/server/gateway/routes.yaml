@@ -24,6 +24,7 @@ http:
     - {selector: tamp.v1.Tamp.DropTable, delete: "/v1/tables/{table}"}
     - {selector: tamp.v1.Tamp.ListTables, get: /v1/tables}
     - {selector: tamp.v1.Tamp.ListOffsets, get: /v1/offsets}
+    - {selector: tamp.v1.Tamp.TrustOffsets, post: /v1/offsets/trust, body: "*"}
     - {selector: tamp.v1.Tamp.ListJobs, get: /v1/jobs}
     - {selector: tamp.v1.Tamp.CancelJob, delete: "/v1/tables/{table}/jobs/{job}"}
     - {selector: tamp.v1.Tamp.DeleteRows, post: "/v1/tables/{table}/deletions", body: "*"}

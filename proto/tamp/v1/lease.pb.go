@@ -1602,6 +1602,8 @@ type Verdict struct {
 	PacksRefused bool `protobuf:"varint,900,opt,name=packs_refused,json=packsRefused,proto3" json:"packs_refused,omitempty"`
 	// For a conflict: the commit's offsets do not begin at the producer's stored offset. Read that, and go on from there.
 	WrongOffset bool `protobuf:"varint,670,opt,name=wrong_offset,json=wrongOffset,proto3" json:"wrong_offset,omitempty"`
+	// With wrong_offset: they do begin there, but the table may lack rows from before read_from. Read the log again from the stored offset.
+	ReadAgain bool `protobuf:"varint,780,opt,name=read_again,json=readAgain,proto3" json:"read_again,omitempty"`
 	// For an invalid ingest: every run whose cell takes no more rows. The others may be committed under the same lease.
 	ClosedRuns    []*ClosedRun `protobuf:"bytes,671,rep,name=closed_runs,json=closedRuns,proto3" json:"closed_runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1683,6 +1685,13 @@ func (x *Verdict) GetPacksRefused() bool {
 func (x *Verdict) GetWrongOffset() bool {
 	if x != nil {
 		return x.WrongOffset
+	}
+	return false
+}
+
+func (x *Verdict) GetReadAgain() bool {
+	if x != nil {
+		return x.ReadAgain
 	}
 	return false
 }
@@ -1969,7 +1978,7 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\x05cause\x18\x02 \x01(\x0e2\x15.tamp.v1.ReleaseCauseR\x05cause\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x19\n" +
 	"\bbad_path\x18\x04 \x01(\tR\abadPath\x12,\n" +
-	"\x12needs_memory_bytes\x18\x05 \x01(\x04R\x10needsMemoryBytes\"\x9f\x02\n" +
+	"\x12needs_memory_bytes\x18\x05 \x01(\x04R\x10needsMemoryBytes\"\xbf\x02\n" +
 	"\aVerdict\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.tamp.v1.VerdictKindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -1977,7 +1986,9 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\task_again\x18\x04 \x01(\bR\baskAgain\x12\x1b\n" +
 	"\thand_back\x18\x05 \x01(\bR\bhandBack\x12$\n" +
 	"\rpacks_refused\x18\x84\a \x01(\bR\fpacksRefused\x12\"\n" +
-	"\fwrong_offset\x18\x9e\x05 \x01(\bR\vwrongOffset\x124\n" +
+	"\fwrong_offset\x18\x9e\x05 \x01(\bR\vwrongOffset\x12\x1e\n" +
+	"\n" +
+	"read_again\x18\x8c\x06 \x01(\bR\treadAgain\x124\n" +
 	"\vclosed_runs\x18\x9f\x05 \x03(\v2\x12.tamp.v1.ClosedRunR\n" +
 	"closedRuns\"e\n" +
 	"\tClosedRun\x12\x14\n" +

@@ -1183,6 +1183,18 @@ func (m *Verdict) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.ReadAgain {
+		i--
+		if m.ReadAgain {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.ClosedRuns) > 0 {
 		for iNdEx := len(m.ClosedRuns) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.ClosedRuns[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1867,6 +1879,9 @@ func (m *Verdict) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ReadAgain {
+		n += 3
 	}
 	if m.PacksRefused {
 		n += 3
@@ -4969,6 +4984,26 @@ func (m *Verdict) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 780:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadAgain", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReadAgain = bool(v != 0)
 		case 900:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PacksRefused", wireType)

@@ -29,7 +29,11 @@ type Offsets struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
 	// The offset of the first record that the commit does not cover. It is above from, and at most 2^63.
-	To            uint64 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	To uint64 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	// The commit has all of the table's rows from this offset on. A writer that started at a safe point gives that point.
+	// After a recovery or a restore, a table may lack rows from before a safe point. It then takes only commits in which
+	// this is set and is at most from, until an operator calls TrustOffsets.
+	ReadFrom      *uint64 `protobuf:"varint,780,opt,name=read_from,json=readFrom,proto3,oneof" json:"read_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -74,6 +78,13 @@ func (x *Offsets) GetFrom() uint64 {
 func (x *Offsets) GetTo() uint64 {
 	if x != nil {
 		return x.To
+	}
+	return 0
+}
+
+func (x *Offsets) GetReadFrom() uint64 {
+	if x != nil && x.ReadFrom != nil {
+		return *x.ReadFrom
 	}
 	return 0
 }
@@ -229,14 +240,109 @@ func (x *TableOffset) GetOffset() uint64 {
 	return 0
 }
 
+// Says that no table lacks a record from before its writer's safe point, or that such records are given up.
+// The tables then take commits wherever their writers began to read, until the next recovery or restore.
+type TrustOffsetsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only this producer's commits. Empty means every producer's.
+	Producer string `protobuf:"bytes,1,opt,name=producer,proto3" json:"producer,omitempty"`
+	// Only in tables whose names start with this, including those that are made later.
+	Prefix        string `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrustOffsetsRequest) Reset() {
+	*x = TrustOffsetsRequest{}
+	mi := &file_proto_tamp_v1_offsets_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrustOffsetsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrustOffsetsRequest) ProtoMessage() {}
+
+func (x *TrustOffsetsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_offsets_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrustOffsetsRequest.ProtoReflect.Descriptor instead.
+func (*TrustOffsetsRequest) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_offsets_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *TrustOffsetsRequest) GetProducer() string {
+	if x != nil {
+		return x.Producer
+	}
+	return ""
+}
+
+func (x *TrustOffsetsRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+type TrustOffsetsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrustOffsetsResponse) Reset() {
+	*x = TrustOffsetsResponse{}
+	mi := &file_proto_tamp_v1_offsets_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrustOffsetsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrustOffsetsResponse) ProtoMessage() {}
+
+func (x *TrustOffsetsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_offsets_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrustOffsetsResponse.ProtoReflect.Descriptor instead.
+func (*TrustOffsetsResponse) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_offsets_proto_rawDescGZIP(), []int{5}
+}
+
 var File_proto_tamp_v1_offsets_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_offsets_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/tamp/v1/offsets.proto\x12\atamp.v1\"-\n" +
+	"\x1bproto/tamp/v1/offsets.proto\x12\atamp.v1\"^\n" +
 	"\aOffsets\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x04R\x02to\"H\n" +
+	"\x02to\x18\x02 \x01(\x04R\x02to\x12!\n" +
+	"\tread_from\x18\x8c\x06 \x01(\x04H\x00R\breadFrom\x88\x01\x01B\f\n" +
+	"\n" +
+	"_read_from\"H\n" +
 	"\x12ListOffsetsRequest\x12\x1a\n" +
 	"\bproducer\x18\x01 \x01(\tR\bproducer\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\"E\n" +
@@ -244,7 +350,11 @@ const file_proto_tamp_v1_offsets_proto_rawDesc = "" +
 	"\aoffsets\x18\x01 \x03(\v2\x14.tamp.v1.TableOffsetR\aoffsets\";\n" +
 	"\vTableOffset\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offsetB2Z0github.com/quarrystone/tamp/proto/tamp/v1;tampv1b\x06proto3"
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"I\n" +
+	"\x13TrustOffsetsRequest\x12\x1a\n" +
+	"\bproducer\x18\x01 \x01(\tR\bproducer\x12\x16\n" +
+	"\x06prefix\x18\x02 \x01(\tR\x06prefix\"\x16\n" +
+	"\x14TrustOffsetsResponseB2Z0github.com/quarrystone/tamp/proto/tamp/v1;tampv1b\x06proto3"
 
 var (
 	file_proto_tamp_v1_offsets_proto_rawDescOnce sync.Once
@@ -258,12 +368,14 @@ func file_proto_tamp_v1_offsets_proto_rawDescGZIP() []byte {
 	return file_proto_tamp_v1_offsets_proto_rawDescData
 }
 
-var file_proto_tamp_v1_offsets_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_proto_tamp_v1_offsets_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_proto_tamp_v1_offsets_proto_goTypes = []any{
-	(*Offsets)(nil),             // 0: tamp.v1.Offsets
-	(*ListOffsetsRequest)(nil),  // 1: tamp.v1.ListOffsetsRequest
-	(*ListOffsetsResponse)(nil), // 2: tamp.v1.ListOffsetsResponse
-	(*TableOffset)(nil),         // 3: tamp.v1.TableOffset
+	(*Offsets)(nil),              // 0: tamp.v1.Offsets
+	(*ListOffsetsRequest)(nil),   // 1: tamp.v1.ListOffsetsRequest
+	(*ListOffsetsResponse)(nil),  // 2: tamp.v1.ListOffsetsResponse
+	(*TableOffset)(nil),          // 3: tamp.v1.TableOffset
+	(*TrustOffsetsRequest)(nil),  // 4: tamp.v1.TrustOffsetsRequest
+	(*TrustOffsetsResponse)(nil), // 5: tamp.v1.TrustOffsetsResponse
 }
 var file_proto_tamp_v1_offsets_proto_depIdxs = []int32{
 	3, // 0: tamp.v1.ListOffsetsResponse.offsets:type_name -> tamp.v1.TableOffset
@@ -279,13 +391,14 @@ func file_proto_tamp_v1_offsets_proto_init() {
 	if File_proto_tamp_v1_offsets_proto != nil {
 		return
 	}
+	file_proto_tamp_v1_offsets_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_tamp_v1_offsets_proto_rawDesc), len(file_proto_tamp_v1_offsets_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

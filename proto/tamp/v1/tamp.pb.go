@@ -3211,7 +3211,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\x11JOB_STATE_RUNNING\x10\x01\x12\x15\n" +
 	"\x11JOB_STATE_WAITING\x10\x02\x12\x19\n" +
 	"\x15JOB_STATE_QUARANTINED\x10\x03\x12\x17\n" +
-	"\x13JOB_STATE_SUSPECTED\x10\x042\xc7\x1c\n" +
+	"\x13JOB_STATE_SUSPECTED\x10\x042\x94\x1d\n" +
 	"\x04Tamp\x12@\n" +
 	"\aSession\x12\x17.tamp.v1.SessionRequest\x1a\x18.tamp.v1.SessionResponse(\x010\x01\x12:\n" +
 	"\vBeginIngest\x12\x1b.tamp.v1.BeginIngestRequest\x1a\x0e.tamp.v1.Lease\x12*\n" +
@@ -3228,7 +3228,8 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\fFollowTables\x12\x1c.tamp.v1.FollowTablesRequest\x1a\x1d.tamp.v1.FollowTablesResponse0\x01\x12>\n" +
 	"\fBeginEdition\x12\x1c.tamp.v1.BeginEditionRequest\x1a\x10.tamp.v1.Edition\x12?\n" +
 	"\bGetTable\x12\x18.tamp.v1.GetTableRequest\x1a\x19.tamp.v1.GetTableResponse\x12J\n" +
-	"\vListOffsets\x12\x1b.tamp.v1.ListOffsetsRequest\x1a\x1c.tamp.v1.ListOffsetsResponse0\x01\x12:\n" +
+	"\vListOffsets\x12\x1b.tamp.v1.ListOffsetsRequest\x1a\x1c.tamp.v1.ListOffsetsResponse0\x01\x12K\n" +
+	"\fTrustOffsets\x12\x1c.tamp.v1.TrustOffsetsRequest\x1a\x1d.tamp.v1.TrustOffsetsResponse\x12:\n" +
 	"\vCreateTable\x12\x1b.tamp.v1.CreateTableRequest\x1a\x0e.tamp.v1.Table\x128\n" +
 	"\n" +
 	"AlterTable\x12\x1a.tamp.v1.AlterTableRequest\x1a\x0e.tamp.v1.Table\x12<\n" +
@@ -3364,58 +3365,60 @@ var file_proto_tamp_v1_tamp_proto_goTypes = []any{
 	(*CheckOutputsRequest)(nil),     // 67: tamp.v1.CheckOutputsRequest
 	(*BeginEditionRequest)(nil),     // 68: tamp.v1.BeginEditionRequest
 	(*ListOffsetsRequest)(nil),      // 69: tamp.v1.ListOffsetsRequest
-	(*GetSchemaRequest)(nil),        // 70: tamp.v1.GetSchemaRequest
-	(*PruneFilesRequest)(nil),       // 71: tamp.v1.PruneFilesRequest
-	(*DeclareSchemaRequest)(nil),    // 72: tamp.v1.DeclareSchemaRequest
-	(*DeleteRowsRequest)(nil),       // 73: tamp.v1.DeleteRowsRequest
-	(*ListDeletionsRequest)(nil),    // 74: tamp.v1.ListDeletionsRequest
-	(*CancelDeletionRequest)(nil),   // 75: tamp.v1.CancelDeletionRequest
-	(*TraceFileRequest)(nil),        // 76: tamp.v1.TraceFileRequest
-	(*ImportRequest)(nil),           // 77: tamp.v1.ImportRequest
-	(*ListUnneededRequest)(nil),     // 78: tamp.v1.ListUnneededRequest
-	(*ReleaseUnneededRequest)(nil),  // 79: tamp.v1.ReleaseUnneededRequest
-	(*SubmitJobRequest)(nil),        // 80: tamp.v1.SubmitJobRequest
-	(*CreateCredentialRequest)(nil), // 81: tamp.v1.CreateCredentialRequest
-	(*RevokeCredentialRequest)(nil), // 82: tamp.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),  // 83: tamp.v1.ListCredentialsRequest
-	(*CreateBackupRequest)(nil),     // 84: tamp.v1.CreateBackupRequest
-	(*ListHeldBackupsRequest)(nil),  // 85: tamp.v1.ListHeldBackupsRequest
-	(*KeepBackupRequest)(nil),       // 86: tamp.v1.KeepBackupRequest
-	(*DeleteBackupRequest)(nil),     // 87: tamp.v1.DeleteBackupRequest
-	(*TakeoverRequest)(nil),         // 88: tamp.v1.TakeoverRequest
-	(*CheckRestoreRequest)(nil),     // 89: tamp.v1.CheckRestoreRequest
-	(*CheckCloneRequest)(nil),       // 90: tamp.v1.CheckCloneRequest
-	(*SalvageRequest)(nil),          // 91: tamp.v1.SalvageRequest
-	(*EarlierUploadsRequest)(nil),   // 92: tamp.v1.EarlierUploadsRequest
-	(*CheckStoreRequest)(nil),       // 93: tamp.v1.CheckStoreRequest
-	(*AddNodesRequest)(nil),         // 94: tamp.v1.AddNodesRequest
-	(*RemoveNodesRequest)(nil),      // 95: tamp.v1.RemoveNodesRequest
-	(*ListAddressesRequest)(nil),    // 96: tamp.v1.ListAddressesRequest
-	(*CheckOutputsResponse)(nil),    // 97: tamp.v1.CheckOutputsResponse
-	(*Edition)(nil),                 // 98: tamp.v1.Edition
-	(*ListOffsetsResponse)(nil),     // 99: tamp.v1.ListOffsetsResponse
-	(*TableSchema)(nil),             // 100: tamp.v1.TableSchema
-	(*PruneFilesResponse)(nil),      // 101: tamp.v1.PruneFilesResponse
-	(*Deletion)(nil),                // 102: tamp.v1.Deletion
-	(*DeletionList)(nil),            // 103: tamp.v1.DeletionList
-	(*FileTrace)(nil),               // 104: tamp.v1.FileTrace
-	(*ImportResponse)(nil),          // 105: tamp.v1.ImportResponse
-	(*Unneeded)(nil),                // 106: tamp.v1.Unneeded
-	(*SubmitJobResponse)(nil),       // 107: tamp.v1.SubmitJobResponse
-	(*Credential)(nil),              // 108: tamp.v1.Credential
-	(*CredentialList)(nil),          // 109: tamp.v1.CredentialList
-	(*Backup)(nil),                  // 110: tamp.v1.Backup
-	(*HeldBackups)(nil),             // 111: tamp.v1.HeldBackups
-	(*NodeStatus)(nil),              // 112: tamp.v1.NodeStatus
-	(*TakeoverReport)(nil),          // 113: tamp.v1.TakeoverReport
-	(*RestorePlan)(nil),             // 114: tamp.v1.RestorePlan
-	(*ClonePlan)(nil),               // 115: tamp.v1.ClonePlan
-	(*SalvageReport)(nil),           // 116: tamp.v1.SalvageReport
-	(*EarlierUploads)(nil),          // 117: tamp.v1.EarlierUploads
-	(*StoreCheck)(nil),              // 118: tamp.v1.StoreCheck
-	(*Placement)(nil),               // 119: tamp.v1.Placement
-	(*AddressList)(nil),             // 120: tamp.v1.AddressList
-	(*ClusterStatus)(nil),           // 121: tamp.v1.ClusterStatus
+	(*TrustOffsetsRequest)(nil),     // 70: tamp.v1.TrustOffsetsRequest
+	(*GetSchemaRequest)(nil),        // 71: tamp.v1.GetSchemaRequest
+	(*PruneFilesRequest)(nil),       // 72: tamp.v1.PruneFilesRequest
+	(*DeclareSchemaRequest)(nil),    // 73: tamp.v1.DeclareSchemaRequest
+	(*DeleteRowsRequest)(nil),       // 74: tamp.v1.DeleteRowsRequest
+	(*ListDeletionsRequest)(nil),    // 75: tamp.v1.ListDeletionsRequest
+	(*CancelDeletionRequest)(nil),   // 76: tamp.v1.CancelDeletionRequest
+	(*TraceFileRequest)(nil),        // 77: tamp.v1.TraceFileRequest
+	(*ImportRequest)(nil),           // 78: tamp.v1.ImportRequest
+	(*ListUnneededRequest)(nil),     // 79: tamp.v1.ListUnneededRequest
+	(*ReleaseUnneededRequest)(nil),  // 80: tamp.v1.ReleaseUnneededRequest
+	(*SubmitJobRequest)(nil),        // 81: tamp.v1.SubmitJobRequest
+	(*CreateCredentialRequest)(nil), // 82: tamp.v1.CreateCredentialRequest
+	(*RevokeCredentialRequest)(nil), // 83: tamp.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),  // 84: tamp.v1.ListCredentialsRequest
+	(*CreateBackupRequest)(nil),     // 85: tamp.v1.CreateBackupRequest
+	(*ListHeldBackupsRequest)(nil),  // 86: tamp.v1.ListHeldBackupsRequest
+	(*KeepBackupRequest)(nil),       // 87: tamp.v1.KeepBackupRequest
+	(*DeleteBackupRequest)(nil),     // 88: tamp.v1.DeleteBackupRequest
+	(*TakeoverRequest)(nil),         // 89: tamp.v1.TakeoverRequest
+	(*CheckRestoreRequest)(nil),     // 90: tamp.v1.CheckRestoreRequest
+	(*CheckCloneRequest)(nil),       // 91: tamp.v1.CheckCloneRequest
+	(*SalvageRequest)(nil),          // 92: tamp.v1.SalvageRequest
+	(*EarlierUploadsRequest)(nil),   // 93: tamp.v1.EarlierUploadsRequest
+	(*CheckStoreRequest)(nil),       // 94: tamp.v1.CheckStoreRequest
+	(*AddNodesRequest)(nil),         // 95: tamp.v1.AddNodesRequest
+	(*RemoveNodesRequest)(nil),      // 96: tamp.v1.RemoveNodesRequest
+	(*ListAddressesRequest)(nil),    // 97: tamp.v1.ListAddressesRequest
+	(*CheckOutputsResponse)(nil),    // 98: tamp.v1.CheckOutputsResponse
+	(*Edition)(nil),                 // 99: tamp.v1.Edition
+	(*ListOffsetsResponse)(nil),     // 100: tamp.v1.ListOffsetsResponse
+	(*TrustOffsetsResponse)(nil),    // 101: tamp.v1.TrustOffsetsResponse
+	(*TableSchema)(nil),             // 102: tamp.v1.TableSchema
+	(*PruneFilesResponse)(nil),      // 103: tamp.v1.PruneFilesResponse
+	(*Deletion)(nil),                // 104: tamp.v1.Deletion
+	(*DeletionList)(nil),            // 105: tamp.v1.DeletionList
+	(*FileTrace)(nil),               // 106: tamp.v1.FileTrace
+	(*ImportResponse)(nil),          // 107: tamp.v1.ImportResponse
+	(*Unneeded)(nil),                // 108: tamp.v1.Unneeded
+	(*SubmitJobResponse)(nil),       // 109: tamp.v1.SubmitJobResponse
+	(*Credential)(nil),              // 110: tamp.v1.Credential
+	(*CredentialList)(nil),          // 111: tamp.v1.CredentialList
+	(*Backup)(nil),                  // 112: tamp.v1.Backup
+	(*HeldBackups)(nil),             // 113: tamp.v1.HeldBackups
+	(*NodeStatus)(nil),              // 114: tamp.v1.NodeStatus
+	(*TakeoverReport)(nil),          // 115: tamp.v1.TakeoverReport
+	(*RestorePlan)(nil),             // 116: tamp.v1.RestorePlan
+	(*ClonePlan)(nil),               // 117: tamp.v1.ClonePlan
+	(*SalvageReport)(nil),           // 118: tamp.v1.SalvageReport
+	(*EarlierUploads)(nil),          // 119: tamp.v1.EarlierUploads
+	(*StoreCheck)(nil),              // 120: tamp.v1.StoreCheck
+	(*Placement)(nil),               // 121: tamp.v1.Placement
+	(*AddressList)(nil),             // 122: tamp.v1.AddressList
+	(*ClusterStatus)(nil),           // 123: tamp.v1.ClusterStatus
 }
 var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	3,   // 0: tamp.v1.SessionRequest.calls:type_name -> tamp.v1.Call
@@ -3479,106 +3482,108 @@ var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	68,  // 58: tamp.v1.Tamp.BeginEdition:input_type -> tamp.v1.BeginEditionRequest
 	14,  // 59: tamp.v1.Tamp.GetTable:input_type -> tamp.v1.GetTableRequest
 	69,  // 60: tamp.v1.Tamp.ListOffsets:input_type -> tamp.v1.ListOffsetsRequest
-	16,  // 61: tamp.v1.Tamp.CreateTable:input_type -> tamp.v1.CreateTableRequest
-	17,  // 62: tamp.v1.Tamp.AlterTable:input_type -> tamp.v1.AlterTableRequest
-	70,  // 63: tamp.v1.Tamp.GetSchema:input_type -> tamp.v1.GetSchemaRequest
-	71,  // 64: tamp.v1.Tamp.PruneFiles:input_type -> tamp.v1.PruneFilesRequest
-	72,  // 65: tamp.v1.Tamp.DeclareSchema:input_type -> tamp.v1.DeclareSchemaRequest
-	73,  // 66: tamp.v1.Tamp.DeleteRows:input_type -> tamp.v1.DeleteRowsRequest
-	74,  // 67: tamp.v1.Tamp.ListDeletions:input_type -> tamp.v1.ListDeletionsRequest
-	75,  // 68: tamp.v1.Tamp.CancelDeletion:input_type -> tamp.v1.CancelDeletionRequest
-	19,  // 69: tamp.v1.Tamp.DropTable:input_type -> tamp.v1.DropTableRequest
-	20,  // 70: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
-	22,  // 71: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
-	25,  // 72: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
-	28,  // 73: tamp.v1.Tamp.FindUnknown:input_type -> tamp.v1.FindUnknownRequest
-	76,  // 74: tamp.v1.Tamp.TraceFile:input_type -> tamp.v1.TraceFileRequest
-	26,  // 75: tamp.v1.Tamp.FindObject:input_type -> tamp.v1.FindObjectRequest
-	77,  // 76: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
-	78,  // 77: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
-	79,  // 78: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
-	80,  // 79: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
-	81,  // 80: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
-	82,  // 81: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
-	83,  // 82: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
-	84,  // 83: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
-	85,  // 84: tamp.v1.Tamp.ListHeldBackups:input_type -> tamp.v1.ListHeldBackupsRequest
-	86,  // 85: tamp.v1.Tamp.KeepBackup:input_type -> tamp.v1.KeepBackupRequest
-	87,  // 86: tamp.v1.Tamp.DeleteBackup:input_type -> tamp.v1.DeleteBackupRequest
-	30,  // 87: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
-	33,  // 88: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
-	31,  // 89: tamp.v1.Tamp.FinishUpgrade:input_type -> tamp.v1.FinishUpgradeRequest
-	34,  // 90: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
-	88,  // 91: tamp.v1.Tamp.Takeover:input_type -> tamp.v1.TakeoverRequest
-	89,  // 92: tamp.v1.Tamp.CheckRestore:input_type -> tamp.v1.CheckRestoreRequest
-	90,  // 93: tamp.v1.Tamp.CheckClone:input_type -> tamp.v1.CheckCloneRequest
-	91,  // 94: tamp.v1.Tamp.Salvage:input_type -> tamp.v1.SalvageRequest
-	92,  // 95: tamp.v1.Tamp.CountEarlierUploads:input_type -> tamp.v1.EarlierUploadsRequest
-	93,  // 96: tamp.v1.Tamp.CheckStore:input_type -> tamp.v1.CheckStoreRequest
-	94,  // 97: tamp.v1.Tamp.AddNodes:input_type -> tamp.v1.AddNodesRequest
-	95,  // 98: tamp.v1.Tamp.RemoveNodes:input_type -> tamp.v1.RemoveNodesRequest
-	96,  // 99: tamp.v1.Tamp.ListAddresses:input_type -> tamp.v1.ListAddressesRequest
-	35,  // 100: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
-	36,  // 101: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
-	2,   // 102: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
-	45,  // 103: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
-	45,  // 104: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
-	45,  // 105: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
-	46,  // 106: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
-	46,  // 107: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
-	46,  // 108: tamp.v1.Tamp.ClaimKey:output_type -> tamp.v1.Verdict
-	46,  // 109: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
-	6,   // 110: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
-	97,  // 111: tamp.v1.Tamp.CheckOutputs:output_type -> tamp.v1.CheckOutputsResponse
-	8,   // 112: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
-	8,   // 113: tamp.v1.Tamp.ListMany:output_type -> tamp.v1.Listing
-	10,  // 114: tamp.v1.Tamp.FollowTables:output_type -> tamp.v1.FollowTablesResponse
-	98,  // 115: tamp.v1.Tamp.BeginEdition:output_type -> tamp.v1.Edition
-	15,  // 116: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
-	99,  // 117: tamp.v1.Tamp.ListOffsets:output_type -> tamp.v1.ListOffsetsResponse
-	49,  // 118: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
-	49,  // 119: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
-	100, // 120: tamp.v1.Tamp.GetSchema:output_type -> tamp.v1.TableSchema
-	101, // 121: tamp.v1.Tamp.PruneFiles:output_type -> tamp.v1.PruneFilesResponse
-	100, // 122: tamp.v1.Tamp.DeclareSchema:output_type -> tamp.v1.TableSchema
-	102, // 123: tamp.v1.Tamp.DeleteRows:output_type -> tamp.v1.Deletion
-	103, // 124: tamp.v1.Tamp.ListDeletions:output_type -> tamp.v1.DeletionList
-	102, // 125: tamp.v1.Tamp.CancelDeletion:output_type -> tamp.v1.Deletion
-	49,  // 126: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
-	21,  // 127: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
-	24,  // 128: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
-	49,  // 129: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
-	29,  // 130: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
-	104, // 131: tamp.v1.Tamp.TraceFile:output_type -> tamp.v1.FileTrace
-	27,  // 132: tamp.v1.Tamp.FindObject:output_type -> tamp.v1.FindObjectResponse
-	105, // 133: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
-	106, // 134: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
-	49,  // 135: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
-	107, // 136: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
-	108, // 137: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
-	108, // 138: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
-	109, // 139: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
-	110, // 140: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
-	111, // 141: tamp.v1.Tamp.ListHeldBackups:output_type -> tamp.v1.HeldBackups
-	110, // 142: tamp.v1.Tamp.KeepBackup:output_type -> tamp.v1.Backup
-	110, // 143: tamp.v1.Tamp.DeleteBackup:output_type -> tamp.v1.Backup
-	112, // 144: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
-	64,  // 145: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
-	32,  // 146: tamp.v1.Tamp.FinishUpgrade:output_type -> tamp.v1.FinishUpgradeResponse
-	112, // 147: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
-	113, // 148: tamp.v1.Tamp.Takeover:output_type -> tamp.v1.TakeoverReport
-	114, // 149: tamp.v1.Tamp.CheckRestore:output_type -> tamp.v1.RestorePlan
-	115, // 150: tamp.v1.Tamp.CheckClone:output_type -> tamp.v1.ClonePlan
-	116, // 151: tamp.v1.Tamp.Salvage:output_type -> tamp.v1.SalvageReport
-	117, // 152: tamp.v1.Tamp.CountEarlierUploads:output_type -> tamp.v1.EarlierUploads
-	118, // 153: tamp.v1.Tamp.CheckStore:output_type -> tamp.v1.StoreCheck
-	119, // 154: tamp.v1.Tamp.AddNodes:output_type -> tamp.v1.Placement
-	119, // 155: tamp.v1.Tamp.RemoveNodes:output_type -> tamp.v1.Placement
-	120, // 156: tamp.v1.Tamp.ListAddresses:output_type -> tamp.v1.AddressList
-	112, // 157: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
-	121, // 158: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
-	102, // [102:159] is the sub-list for method output_type
-	45,  // [45:102] is the sub-list for method input_type
+	70,  // 61: tamp.v1.Tamp.TrustOffsets:input_type -> tamp.v1.TrustOffsetsRequest
+	16,  // 62: tamp.v1.Tamp.CreateTable:input_type -> tamp.v1.CreateTableRequest
+	17,  // 63: tamp.v1.Tamp.AlterTable:input_type -> tamp.v1.AlterTableRequest
+	71,  // 64: tamp.v1.Tamp.GetSchema:input_type -> tamp.v1.GetSchemaRequest
+	72,  // 65: tamp.v1.Tamp.PruneFiles:input_type -> tamp.v1.PruneFilesRequest
+	73,  // 66: tamp.v1.Tamp.DeclareSchema:input_type -> tamp.v1.DeclareSchemaRequest
+	74,  // 67: tamp.v1.Tamp.DeleteRows:input_type -> tamp.v1.DeleteRowsRequest
+	75,  // 68: tamp.v1.Tamp.ListDeletions:input_type -> tamp.v1.ListDeletionsRequest
+	76,  // 69: tamp.v1.Tamp.CancelDeletion:input_type -> tamp.v1.CancelDeletionRequest
+	19,  // 70: tamp.v1.Tamp.DropTable:input_type -> tamp.v1.DropTableRequest
+	20,  // 71: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
+	22,  // 72: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
+	25,  // 73: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
+	28,  // 74: tamp.v1.Tamp.FindUnknown:input_type -> tamp.v1.FindUnknownRequest
+	77,  // 75: tamp.v1.Tamp.TraceFile:input_type -> tamp.v1.TraceFileRequest
+	26,  // 76: tamp.v1.Tamp.FindObject:input_type -> tamp.v1.FindObjectRequest
+	78,  // 77: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
+	79,  // 78: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
+	80,  // 79: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
+	81,  // 80: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
+	82,  // 81: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
+	83,  // 82: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
+	84,  // 83: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
+	85,  // 84: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
+	86,  // 85: tamp.v1.Tamp.ListHeldBackups:input_type -> tamp.v1.ListHeldBackupsRequest
+	87,  // 86: tamp.v1.Tamp.KeepBackup:input_type -> tamp.v1.KeepBackupRequest
+	88,  // 87: tamp.v1.Tamp.DeleteBackup:input_type -> tamp.v1.DeleteBackupRequest
+	30,  // 88: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
+	33,  // 89: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
+	31,  // 90: tamp.v1.Tamp.FinishUpgrade:input_type -> tamp.v1.FinishUpgradeRequest
+	34,  // 91: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
+	89,  // 92: tamp.v1.Tamp.Takeover:input_type -> tamp.v1.TakeoverRequest
+	90,  // 93: tamp.v1.Tamp.CheckRestore:input_type -> tamp.v1.CheckRestoreRequest
+	91,  // 94: tamp.v1.Tamp.CheckClone:input_type -> tamp.v1.CheckCloneRequest
+	92,  // 95: tamp.v1.Tamp.Salvage:input_type -> tamp.v1.SalvageRequest
+	93,  // 96: tamp.v1.Tamp.CountEarlierUploads:input_type -> tamp.v1.EarlierUploadsRequest
+	94,  // 97: tamp.v1.Tamp.CheckStore:input_type -> tamp.v1.CheckStoreRequest
+	95,  // 98: tamp.v1.Tamp.AddNodes:input_type -> tamp.v1.AddNodesRequest
+	96,  // 99: tamp.v1.Tamp.RemoveNodes:input_type -> tamp.v1.RemoveNodesRequest
+	97,  // 100: tamp.v1.Tamp.ListAddresses:input_type -> tamp.v1.ListAddressesRequest
+	35,  // 101: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
+	36,  // 102: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
+	2,   // 103: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
+	45,  // 104: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
+	45,  // 105: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
+	45,  // 106: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
+	46,  // 107: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
+	46,  // 108: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
+	46,  // 109: tamp.v1.Tamp.ClaimKey:output_type -> tamp.v1.Verdict
+	46,  // 110: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
+	6,   // 111: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
+	98,  // 112: tamp.v1.Tamp.CheckOutputs:output_type -> tamp.v1.CheckOutputsResponse
+	8,   // 113: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
+	8,   // 114: tamp.v1.Tamp.ListMany:output_type -> tamp.v1.Listing
+	10,  // 115: tamp.v1.Tamp.FollowTables:output_type -> tamp.v1.FollowTablesResponse
+	99,  // 116: tamp.v1.Tamp.BeginEdition:output_type -> tamp.v1.Edition
+	15,  // 117: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
+	100, // 118: tamp.v1.Tamp.ListOffsets:output_type -> tamp.v1.ListOffsetsResponse
+	101, // 119: tamp.v1.Tamp.TrustOffsets:output_type -> tamp.v1.TrustOffsetsResponse
+	49,  // 120: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
+	49,  // 121: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
+	102, // 122: tamp.v1.Tamp.GetSchema:output_type -> tamp.v1.TableSchema
+	103, // 123: tamp.v1.Tamp.PruneFiles:output_type -> tamp.v1.PruneFilesResponse
+	102, // 124: tamp.v1.Tamp.DeclareSchema:output_type -> tamp.v1.TableSchema
+	104, // 125: tamp.v1.Tamp.DeleteRows:output_type -> tamp.v1.Deletion
+	105, // 126: tamp.v1.Tamp.ListDeletions:output_type -> tamp.v1.DeletionList
+	104, // 127: tamp.v1.Tamp.CancelDeletion:output_type -> tamp.v1.Deletion
+	49,  // 128: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
+	21,  // 129: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
+	24,  // 130: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
+	49,  // 131: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
+	29,  // 132: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
+	106, // 133: tamp.v1.Tamp.TraceFile:output_type -> tamp.v1.FileTrace
+	27,  // 134: tamp.v1.Tamp.FindObject:output_type -> tamp.v1.FindObjectResponse
+	107, // 135: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
+	108, // 136: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
+	49,  // 137: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
+	109, // 138: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
+	110, // 139: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
+	110, // 140: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
+	111, // 141: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
+	112, // 142: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
+	113, // 143: tamp.v1.Tamp.ListHeldBackups:output_type -> tamp.v1.HeldBackups
+	112, // 144: tamp.v1.Tamp.KeepBackup:output_type -> tamp.v1.Backup
+	112, // 145: tamp.v1.Tamp.DeleteBackup:output_type -> tamp.v1.Backup
+	114, // 146: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
+	64,  // 147: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
+	32,  // 148: tamp.v1.Tamp.FinishUpgrade:output_type -> tamp.v1.FinishUpgradeResponse
+	114, // 149: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
+	115, // 150: tamp.v1.Tamp.Takeover:output_type -> tamp.v1.TakeoverReport
+	116, // 151: tamp.v1.Tamp.CheckRestore:output_type -> tamp.v1.RestorePlan
+	117, // 152: tamp.v1.Tamp.CheckClone:output_type -> tamp.v1.ClonePlan
+	118, // 153: tamp.v1.Tamp.Salvage:output_type -> tamp.v1.SalvageReport
+	119, // 154: tamp.v1.Tamp.CountEarlierUploads:output_type -> tamp.v1.EarlierUploads
+	120, // 155: tamp.v1.Tamp.CheckStore:output_type -> tamp.v1.StoreCheck
+	121, // 156: tamp.v1.Tamp.AddNodes:output_type -> tamp.v1.Placement
+	121, // 157: tamp.v1.Tamp.RemoveNodes:output_type -> tamp.v1.Placement
+	122, // 158: tamp.v1.Tamp.ListAddresses:output_type -> tamp.v1.AddressList
+	114, // 159: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
+	123, // 160: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
+	103, // [103:161] is the sub-list for method output_type
+	45,  // [45:103] is the sub-list for method input_type
 	45,  // [45:45] is the sub-list for extension type_name
 	45,  // [45:45] is the sub-list for extension extendee
 	0,   // [0:45] is the sub-list for field type_name

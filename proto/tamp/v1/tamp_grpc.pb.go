@@ -35,6 +35,7 @@ const (
 	Tamp_BeginEdition_FullMethodName        = "/tamp.v1.Tamp/BeginEdition"
 	Tamp_GetTable_FullMethodName            = "/tamp.v1.Tamp/GetTable"
 	Tamp_ListOffsets_FullMethodName         = "/tamp.v1.Tamp/ListOffsets"
+	Tamp_TrustOffsets_FullMethodName        = "/tamp.v1.Tamp/TrustOffsets"
 	Tamp_CreateTable_FullMethodName         = "/tamp.v1.Tamp/CreateTable"
 	Tamp_AlterTable_FullMethodName          = "/tamp.v1.Tamp/AlterTable"
 	Tamp_GetSchema_FullMethodName           = "/tamp.v1.Tamp/GetSchema"
@@ -113,6 +114,8 @@ type TampClient interface {
 	GetTable(ctx context.Context, in *GetTableRequest, opts ...grpc.CallOption) (*GetTableResponse, error)
 	// Gives a producer's offset, or its sequence, in every table. It includes everything acknowledged before the call.
 	ListOffsets(ctx context.Context, in *ListOffsetsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ListOffsetsResponse], error)
+	// Lets writers go on from their safe points after a recovery or a restore. It needs level 6.
+	TrustOffsets(ctx context.Context, in *TrustOffsetsRequest, opts ...grpc.CallOption) (*TrustOffsetsResponse, error)
 	// Succeeds if the table exists with this very spec, so a retry is safe.
 	CreateTable(ctx context.Context, in *CreateTableRequest, opts ...grpc.CallOption) (*Table, error)
 	AlterTable(ctx context.Context, in *AlterTableRequest, opts ...grpc.CallOption) (*Table, error)
@@ -390,6 +393,16 @@ func (c *tampClient) ListOffsets(ctx context.Context, in *ListOffsetsRequest, op
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Tamp_ListOffsetsClient = grpc.ServerStreamingClient[ListOffsetsResponse]
+
+func (c *tampClient) TrustOffsets(ctx context.Context, in *TrustOffsetsRequest, opts ...grpc.CallOption) (*TrustOffsetsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TrustOffsetsResponse)
+	err := c.cc.Invoke(ctx, Tamp_TrustOffsets_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
 
 func (c *tampClient) CreateTable(ctx context.Context, in *CreateTableRequest, opts ...grpc.CallOption) (*Table, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -854,6 +867,8 @@ type TampServer interface {
 	GetTable(context.Context, *GetTableRequest) (*GetTableResponse, error)
 	// Gives a producer's offset, or its sequence, in every table. It includes everything acknowledged before the call.
 	ListOffsets(*ListOffsetsRequest, grpc.ServerStreamingServer[ListOffsetsResponse]) error
+	// Lets writers go on from their safe points after a recovery or a restore. It needs level 6.
+	TrustOffsets(context.Context, *TrustOffsetsRequest) (*TrustOffsetsResponse, error)
 	// Succeeds if the table exists with this very spec, so a retry is safe.
 	CreateTable(context.Context, *CreateTableRequest) (*Table, error)
 	AlterTable(context.Context, *AlterTableRequest) (*Table, error)
@@ -983,6 +998,9 @@ func (UnimplementedTampServer) GetTable(context.Context, *GetTableRequest) (*Get
 }
 func (UnimplementedTampServer) ListOffsets(*ListOffsetsRequest, grpc.ServerStreamingServer[ListOffsetsResponse]) error {
 	return status.Error(codes.Unimplemented, "method ListOffsets not implemented")
+}
+func (UnimplementedTampServer) TrustOffsets(context.Context, *TrustOffsetsRequest) (*TrustOffsetsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method TrustOffsets not implemented")
 }
 func (UnimplementedTampServer) CreateTable(context.Context, *CreateTableRequest) (*Table, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateTable not implemented")
@@ -1361,6 +1379,24 @@ func _Tamp_ListOffsets_Handler(srv interface{}, stream grpc.ServerStream) error 
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Tamp_ListOffsetsServer = grpc.ServerStreamingServer[ListOffsetsResponse]
+
+func _Tamp_TrustOffsets_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TrustOffsetsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TampServer).TrustOffsets(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tamp_TrustOffsets_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TampServer).TrustOffsets(ctx, req.(*TrustOffsetsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
 
 func _Tamp_CreateTable_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CreateTableRequest)
@@ -2132,6 +2168,10 @@ var Tamp_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetTable",
 			Handler:    _Tamp_GetTable_Handler,
+		},
+		{
+			MethodName: "TrustOffsets",
+			Handler:    _Tamp_TrustOffsets_Handler,
 		},
 		{
 			MethodName: "CreateTable",
