@@ -122,7 +122,7 @@ func newRig(t *testing.T) *rig {
 	var err error
 	r.Cluster, err = local.Start(ctx, local.Config{Shards: 2, Workers: 1})
 	r.check(err)
-	t.Cleanup(func() { r.Close() })
+	t.Cleanup(func() { _ = r.Close() })
 	t.Setenv("TAMP_CLUSTER", strings.Join(r.Addresses(), ","))
 	t.Setenv("AWS_ACCESS_KEY_ID", r.Credentials.AccessKey)
 	t.Setenv("AWS_SECRET_ACCESS_KEY", r.Credentials.SecretKey)
@@ -132,7 +132,7 @@ func newRig(t *testing.T) *rig {
 		for i := range r.ingesters {
 			r.kill(i)
 		}
-		r.log.Close()
+		_ = r.log.Close()
 	})
 	return r
 }
