@@ -18,6 +18,8 @@ type balancerHost struct {
 	// status is nil for the first second.
 	status atomic.Pointer[tampv1.BalancerStatus]
 	store  atomic.Pointer[balance.StoreHealth]
+	// decider is the balancer's, as of its last report.
+	decider atomic.Uint64
 }
 
 func newBalancerHost(n *Node, m *member) *balancerHost {
@@ -31,6 +33,7 @@ func newBalancerHost(n *Node, m *member) *balancerHost {
 func (h *balancerHost) tick(now time.Duration) {
 	if h.balancer.Tick(now) {
 		h.status.Store(h.balancer.Status(now))
+		h.decider.Store(h.balancer.Decider())
 	}
 }
 

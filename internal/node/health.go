@@ -52,6 +52,9 @@ func (n *Node) Unfit() string {
 	if n.diskIsFull() {
 		return "its disk is full"
 	}
+	if m.balancer.store.Load().Other {
+		return `its address for the store leads to another store than the other members'; see "A member has another store" in the runbook`
+	}
 	if n.ReadsSlowly() {
 		return fmt.Sprintf("a read of its disk has taken over %v so far; check the disk", unfitAfter)
 	}

@@ -18,3 +18,11 @@ func (n *Node) NoStoreLease(shard uint32) string {
 	}
 	return h.view.Load().status.GetChain().GetNoStoreLease()
 }
+
+// LeaderOfShard0 returns the member that lately led shard 0, or 0. Unlike FirstLeader, it needs no replica of that shard.
+func (n *Node) LeaderOfShard0() uint64 {
+	if m := n.member.Load(); m != nil {
+		return m.balancer.decider.Load()
+	}
+	return 0
+}

@@ -38,7 +38,10 @@ const (
 func watchStore(ctx context.Context, n *node.Node, service *api.Service) {
 	watch := storeWatch{
 		written: bytesWritten,
-		report:  n.SetStoreHealth,
+		report: func(health balance.StoreHealth) {
+			health.Other = service.Lookout.HasOtherStore()
+			n.SetStoreHealth(health)
+		},
 		isOverdue: func() bool {
 			status := n.Status()
 			return slices.ContainsFunc(status.GetShards(), func(s *tampv1.ShardStatus) bool {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/chores"
@@ -29,8 +30,15 @@ type Lookout struct {
 	// For a replica that has no lease, any other member will do then.
 	Lender func(anyMember bool) Lender
 
-	mu   sync.Mutex
-	last *sighting
+	// Members, if it is set, returns all the other members, and which of them leads shard 0, if one is known to.
+	Members func() (all []Looker, first Looker)
+
+	other atomic.Pointer[otherStore]
+
+	mu sync.Mutex
+	// When a replica last compared this member's store with the others'.
+	comparedAt outbox.Instant
+	last       *sighting
 	// The last for which the store answered.
 	answered *sighting
 	// When the latest shared look began, and whether it is still under way.

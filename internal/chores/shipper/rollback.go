@@ -45,6 +45,10 @@ func (s *Shipper) noteRollback(ctx context.Context, v view) error {
 	if v.HasHeard(news) {
 		return nil
 	}
+	// The store may be sound, and only this member's address wrong.
+	if s.compareStores(ctx, v); s.cfg.Lookout.HasOtherStore() {
+		return errOtherStore
+	}
 	if err := s.tellOfRollback(ctx, s.id, news); err != nil {
 		return err
 	}

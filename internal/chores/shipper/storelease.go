@@ -1,6 +1,7 @@
 package shipper
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +16,6 @@ import (
 	"github.com/quarrystone/tamp/internal/core/outbox"
 	"github.com/quarrystone/tamp/internal/hedge"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
-	"github.com/quarrystone/tamp/s3store"
 )
 
 const (
@@ -81,6 +81,7 @@ func (r *renewer) step(ctx context.Context) (time.Duration, error) {
 		r.tenure, r.unanswered, r.rest = v.GetTenure(), false, 0
 	}
 	at := r.folder(v)
+	r.doubts = r.sawStrangeLink.Swap(false) || r.doubts
 	left, err := r.useSighting(ctx, v, at, length)
 	lookout, again := r.cfg.Lookout, min(lookAgainAfter, length/6)
 	if left > 0 {
@@ -168,6 +169,7 @@ func (r *renewer) conclude(ctx context.Context, v view, began outbox.Instant, fi
 	_, wrong := errors.AsType[wrongStore](finding)
 	if wrong {
 		r.doubted.Store(true) // If this replica leads, its shipper then tells the whole cluster.
+		r.missedLinks.Store(errors.Is(finding, errLacksLinks))
 	}
 	r.unanswered = errors.Is(finding, errUnanswered)
 	r.doubts = finding != nil && (r.doubts || !r.unanswered)
@@ -191,18 +193,12 @@ func (r *renewer) conclude(ctx context.Context, v view, began outbox.Instant, fi
 	})
 }
 
-// look returns a listing that shows the store to be the shard's own. The node's own listing has the last word. A helper's
-// word against the store counts only if no other helper speaks for it, since that one machine may have the wrong address.
+// look returns a listing that shows the store to be the shard's own. The node's own listing has the last word, unless the node
+// has another store. A helper's word against the store counts only if no other helper speaks for it, since that one
+// machine may have the wrong address.
 func (r *renewer) look(ctx context.Context, v view, at chain.Folder, length time.Duration, ranges ...*tampv1.StoreRange) ([]string, error) {
 	ctx, cancel := context.WithTimeout(hedge.WithLimit(ctx, requestPatience), max(length/2, 2*requestPatience))
 	defer cancel()
-	own := func(ctx context.Context, look *tampv1.StoreLook) ([]string, error) {
-		store, err := r.open(look.GetStore())
-		if err != nil {
-			return nil, err
-		}
-		return s3store.Look(ctx, store, look)
-	}
 	var helpers []Looker
 	if r.cfg.Lookout.Helpers != nil {
 		helpers = r.cfg.Lookout.Helpers()
@@ -213,11 +209,12 @@ func (r *renewer) look(ctx context.Context, v view, at chain.Folder, length time
 		finding error
 		final   bool
 	)
-	err := Race(ctx, r.env, &tampv1.StoreLook{Store: v.store, Ranges: ranges}, own, helpers, min(requestPatience, length/6), func(paths []string, isOwn bool) bool {
+	err := Race(ctx, r.env, &tampv1.StoreLook{Store: v.store, Ranges: ranges}, r.listHere, helpers, min(requestPatience, length/6), func(paths []string, isOwn bool) bool {
 		judged := r.judge(ctx, v, at.LastLinkIn(paths), isOwn)
 		mu.Lock()
 		defer mu.Unlock()
-		if !final {
+		// Another store can show that this cluster has a rival, but nothing else.
+		if ignored := isOwn && r.cfg.Lookout.HasOtherStore() && !errors.Is(judged, errHasRival); !final && !ignored {
 			listed, finding, final = paths, judged, judged == nil || isOwn
 		}
 		return final
@@ -225,7 +222,7 @@ func (r *renewer) look(ctx context.Context, v view, at chain.Folder, length time
 	if final || finding != nil {
 		return listed, finding
 	}
-	return nil, fmt.Errorf("%w: %w", errUnanswered, err)
+	return nil, fmt.Errorf("%w: %w", errUnanswered, cmp.Or(err, errOtherStore))
 }
 
 // judge takes the last link of a listing that began after a view.

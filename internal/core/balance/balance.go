@@ -61,6 +61,8 @@ type Self struct {
 type StoreHealth struct {
 	// Lacks is true while the store refuses the member or keeps it waiting, so that it could save no shard's log.
 	Lacks bool
+	// Other is true while the member's address for the store leads to another store than the cluster's.
+	Other bool
 	// LastWait is how long the member last waited for the store to serve it.
 	LastWait time.Duration
 }
@@ -174,10 +176,12 @@ func (b *Balancer) unfit(now time.Duration, self Self) string {
 	switch {
 	case self.Leaving:
 		return "is leaving"
-	case b.standing.back:
-		return badNetwork
+	case self.Store.Other:
+		return hasOtherStore
 	case self.Store.Lacks:
 		return lacksStore
+	case b.standing.back:
+		return badNetwork
 	case slices.ContainsFunc(self.Replicas, catchingUp):
 		return "is catching up"
 	case now < b.stalledUntil:
@@ -186,7 +190,10 @@ func (b *Balancer) unfit(now time.Duration, self Self) string {
 	return ""
 }
 
-func (b *Balancer) deciding() bool { return b.shards[decidingShard].leader == b.id }
+// Decider returns the member that leads shard 0 by the latest reports, or 0.
+func (b *Balancer) Decider() uint64 { return b.shards[decidingShard].leader }
+
+func (b *Balancer) deciding() bool { return b.Decider() == b.id }
 
 // decide returns the handovers to ask for now.
 func (b *Balancer) decide(now time.Duration) []*wire.LeaderChange {
@@ -202,8 +209,8 @@ func (b *Balancer) decide(now time.Duration) []*wire.LeaderChange {
 		b.unevenSince = now
 	}
 	b.wanted = changes[0]
-	// A bad network has lasted for some seconds by the time that its member says so.
-	urgent := slices.ContainsFunc(changes, func(c *wire.LeaderChange) bool { return b.member(c.GetFrom()).standsBack() })
+	// A bad network or another store has lasted for some seconds by the time that its member says so.
+	urgent := slices.ContainsFunc(changes, func(c *wire.LeaderChange) bool { return b.member(c.GetFrom()).givesUpAll() })
 	if now-b.unevenSince < patience && !urgent || now-b.decidedAt < betweenPlans {
 		return nil
 	}

@@ -41,6 +41,7 @@ type machine struct {
 	capacity                  float64
 	down, replaying, lagging  bool
 	sheds, frozen, lacksStore bool
+	hasOtherStore             bool
 	diskWait, storeWait       time.Duration
 	// In each of its cycles, Go's collector takes the processors for a time.
 	marksFor, markCycle time.Duration
@@ -63,7 +64,7 @@ func newCluster(members, shards int, seed uint64) *cluster {
 }
 
 func (m *machine) Self() Self {
-	self := Self{Paused: m.paused, DiskWait: m.diskWait, Store: StoreHealth{Lacks: m.lacksStore, LastWait: m.storeWait}, Trips: m.trips()}
+	self := Self{Paused: m.paused, DiskWait: m.diskWait, Store: StoreHealth{Lacks: m.lacksStore, Other: m.hasOtherStore, LastWait: m.storeWait}, Trips: m.trips()}
 	for i, g := range m.groups {
 		if !slices.Contains(g.members, m.id) {
 			continue
@@ -409,5 +410,34 @@ func TestAMemberWithoutTheStoreIsLeftAsSoonIfTheOthersWaitALittle(t *testing.T) 
 	}
 	if quick, slow := leftAfter(0), leftAfter(2*time.Second); quick != slow || quick > 8*time.Second {
 		t.Errorf("it was left after %v, and after %v if the others wait for 2 s", quick, slow)
+	}
+}
+
+func TestAMemberWithAnotherStoreGivesUpItsShardsAndClientsAtOnce(t *testing.T) {
+	for odd := range 3 {
+		c := newCluster(3, 24, 1)
+		c.run(time.Minute)
+		c.machines[odd].hasOtherStore = true
+		if c.run(3 * time.Second); c.leads()[odd] != 0 || !slices.Equal(c.shedding(), []uint64{uint64(odd + 1)}) {
+			t.Errorf("they lead %v, and %v send their clients away", c.leads(), c.shedding())
+		}
+	}
+}
+
+func TestADistantMemberLeadsWhileOnlyItCanSave(t *testing.T) {
+	c := newCluster(3, 6, 1)
+	c.spoil(100*time.Millisecond, 0, of(3))
+	c.run(time.Minute)
+	c.machines[0].lacksStore = true
+	if c.run(time.Minute); !slices.Equal(c.leads(), []int{0, 6, 0}) {
+		t.Fatalf("while a near member can save, they lead %v", c.leads())
+	}
+	c.machines[1].lacksStore = true
+	if c.run(20 * time.Second); !slices.Equal(c.leads(), []int{0, 0, 6}) || c.run(time.Minute) != 0 {
+		t.Fatalf("while only the distant one can, they lead %v", c.leads())
+	}
+	c.machines[0].lacksStore, c.machines[1].lacksStore = false, false
+	if c.run(time.Minute); !slices.Equal(c.leads(), []int{3, 3, 0}) {
+		t.Errorf("once all can, they lead %v", c.leads())
 	}
 }

@@ -218,7 +218,7 @@ func (p *picture) weigh(now time.Duration, m *member) {
 // shedsClients is false unless some other member is fit to take them.
 func (p *picture) shedsClients(now time.Duration, id uint64) bool {
 	i, known := p.find(id)
-	return known && (now < p.members[i].shedUntil || p.members[i].standsBack()) &&
+	return known && (now < p.members[i].shedUntil || p.members[i].givesUpAll()) &&
 		slices.ContainsFunc(p.members, func(m *member) bool { return m.excluded(now) == "" })
 }
 

@@ -25,7 +25,7 @@ const (
 )
 
 const (
-	lacksStore = "cannot reach the store"
+	lacksStore, hasOtherStore = "cannot reach the store", "has another store than the others"
 	// By then the other members have said so too, if the store is down for all.
 	storePatience = 4 * period
 	// A member has waited for saysLacksAfter when it first says so. Its shards go only to a member whose last wait was
@@ -33,9 +33,23 @@ const (
 	saysLacksAfter, storeRatio = 2 * period, 3
 )
 
+// givesUpAll reports whether a member should be rid of all its shards and clients at once.
+func (m *member) givesUpAll() bool { return m.standsBack() || m.load.GetUnfit() == hasOtherStore }
+
+func (m *member) cannotSave() bool {
+	return m.load.GetUnfit() == lacksStore || m.load.GetUnfit() == hasOtherStore
+}
+
+// mayTakeFrom reports whether a member may be given a shard of another's. Saving comes before speed, so a member that is
+// far away or short of CPU does take the shards of one that cannot save.
+func (m *member) mayTakeFrom(from *member, now time.Duration) bool {
+	onlySlow := m.standsBack() || m.load.GetUnfit() == "" && now-m.fitSince >= settleFor
+	return m.excluded(now) == "" || onlySlow && from.cannotSave() && from.mustYieldTo(m)
+}
+
 // mustYieldTo reports whether a member should give its shards to another, whatever their loads.
 func (m *member) mustYieldTo(to *member) bool {
-	if m.standsBack() {
+	if m.givesUpAll() {
 		return true
 	}
 	lacked, othersWait := m.heardAt-m.hadStoreAt, time.Duration(to.load.GetStoreWaitMs())*time.Millisecond
@@ -58,10 +72,15 @@ type candidate struct {
 	from, to *tally
 	// before is the source's weighted load. after is the higher of the two members' once the shard has moved.
 	before, after float64
+	// lastResort says that the target would get no shard if the source could save.
+	lastResort bool
 }
 
 // better prefers to relieve the most loaded member, and then to leave the two most even.
 func (c *candidate) better(than *candidate) bool {
+	if than != nil && c.lastResort != than.lastResort {
+		return than.lastResort
+	}
 	return than == nil || c.before > than.before || c.before == than.before && c.after < than.after
 }
 
@@ -105,20 +124,20 @@ func (p *picture) tally() map[uint64]*tally {
 func (p *picture) bestMove(now time.Duration, tallies map[uint64]*tally, planned []bool) (best *candidate) {
 	for i, s := range p.shards {
 		from, failed := tallies[s.leader], s.asked != nil && now-s.askedAt < retryAfter
-		if from == nil || planned[i] || from.gave >= movesPerMember && !from.standsBack() || failed && !from.standsBack() {
+		if from == nil || planned[i] || from.gave >= movesPerMember && !from.givesUpAll() || failed && !from.givesUpAll() {
 			continue
 		}
 		cost := leadingCost + s.rate
 		for _, id := range s.reported.GetKeepingUp() {
 			to := tallies[id]
-			if to == nil || to.took >= movesPerMember && !from.standsBack() || to.excluded(now) != "" {
+			if to == nil || to.took >= movesPerMember && !from.givesUpAll() || !to.mayTakeFrom(from.member, now) {
 				continue
 			}
 			mustYield := from.mustYieldTo(to.member)
 			if goesBack := id == s.moved.GetFrom() && now-s.moved.at < stayAwayFor; goesBack && !from.shortOfCPU() && !mustYield {
 				continue
 			}
-			c := &candidate{shard: i, from: from, to: to, before: from.load() / from.weight}
+			c := &candidate{shard: i, from: from, to: to, before: from.load() / from.weight, lastResort: to.excluded(now) != ""}
 			c.after = max((from.load()-cost)/from.weight, (to.load()+cost)/to.weight)
 			if mustYield {
 				c.after = (to.load() + cost) / to.weight // The source's load will be gone whichever is chosen.

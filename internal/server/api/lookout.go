@@ -35,7 +35,7 @@ const (
 
 func (s *Service) newLookout() *shipper.Lookout {
 	l := shipper.NewLookout()
-	l.Helpers, l.Lender = s.helpers, s.lender
+	l.Helpers, l.Lender, l.Members = s.helpers, s.lender, s.memberLookers
 	return l
 }
 
@@ -43,7 +43,7 @@ func (s *Service) newLookout() *shipper.Lookout {
 func (s *Service) lender(anyMember bool) shipper.Lender {
 	id := s.node.FirstLeader()
 	if anyMember && (id == 0 || id == s.node.ID()) {
-		id = append(s.someOtherMembers(), 0)[0]
+		id = append(someOf(s.otherMembers()), 0)[0]
 	}
 	if id == 0 || id == s.node.ID() {
 		return nil
@@ -53,24 +53,37 @@ func (s *Service) lender(anyMember bool) shipper.Lender {
 	}
 }
 
-func (s *Service) someOtherMembers() (ids []uint64) {
+func (s *Service) otherMembers() (ids []uint64) {
 	for _, member := range s.node.Placement().Current() {
 		if member.GetId() != s.node.ID() {
 			ids = append(ids, member.GetId())
 		}
 	}
-	return someOf(ids)
+	return ids
 }
 
 func (s *Service) helpers() []shipper.Looker {
 	helpers := s.lookers.some()
-	for _, id := range s.someOtherMembers() {
-		helpers = append(helpers, func(ctx context.Context, look *tampv1.StoreLook) ([]string, error) {
-			result, err := wire.NewLookoutClient(s.node.Conn(id)).Look(ctx, look)
-			return result.GetPaths(), err
-		})
+	for _, id := range someOf(s.otherMembers()) {
+		helpers = append(helpers, s.lookerOf(id))
 	}
 	return helpers
+}
+
+func (s *Service) memberLookers() (all []shipper.Looker, first shipper.Looker) {
+	for _, id := range s.otherMembers() {
+		if all = append(all, s.lookerOf(id)); id == s.node.LeaderOfShard0() {
+			first = s.lookerOf(id)
+		}
+	}
+	return all, first
+}
+
+func (s *Service) lookerOf(member uint64) shipper.Looker {
+	return func(ctx context.Context, look *tampv1.StoreLook) ([]string, error) {
+		result, err := wire.NewLookoutClient(s.node.Conn(member)).Look(ctx, look)
+		return result.GetPaths(), err
+	}
 }
 
 func someOf[T any](all []T) []T {
@@ -94,7 +107,10 @@ func (l lookoutService) LastSighting(context.Context, *wire.SightingRequest) (*w
 // Look implements wire.LookoutServer. It lists nothing but the chains in this cluster's own store.
 func (l lookoutService) Look(ctx context.Context, look *tampv1.StoreLook) (*tampv1.StoreLookResult, error) {
 	s := l.service
-	settings := s.node.Status().GetSettings()
+	settings := s.node.Settings()
+	if settings == nil { // A spare member has no replica.
+		settings, _ = s.currentSettings(ctx) // Without them the look is refused.
+	}
 	outside := func(r *tampv1.StoreRange) bool {
 		return !strings.HasPrefix(r.GetPrefix(), chain.Prefix(settings.GetRoot()))
 	}

@@ -38,7 +38,9 @@ const Endpoint = "http://store.invalid"
 // Options describe a cluster. The zero value has one member and one shard.
 type Options struct {
 	// LacksStore, if it is set, says whether a member is cut off from every store.
-	LacksStore      func(member uint64) bool
+	LacksStore func(member uint64) bool
+	// StoreOf, if it is set, may give a member another store than that of the address. Members then compare their stores.
+	StoreOf         func(member uint64) *Store
 	Members, Shards uint32
 	// Lookout may change each member's, as to give it other clocks or a worker.
 	Lookout func(member uint64, l *shipper.Lookout)
@@ -195,16 +197,47 @@ func (c *Cluster) newLookout(member uint64, all map[uint64]*shipper.Lookout) *sh
 	}
 	l.Helpers = func() (helpers []shipper.Looker) {
 		for _, other := range c.Genesis.GetMembers() {
-			if c.options.LacksStore != nil && other.GetId() != member && !c.options.LacksStore(other.GetId()) {
-				helpers = append(helpers, c.LookAtStore)
+			if (c.options.LacksStore != nil || c.options.StoreOf != nil) && other.GetId() != member && !c.lacksStore(other.GetId()) {
+				helpers = append(helpers, c.lookerOf(other.GetId()))
 			}
 		}
 		return helpers
+	}
+	if c.options.StoreOf != nil {
+		l.Members = func() (all []shipper.Looker, first shipper.Looker) {
+			if leader := c.Leader(0); leader != 0 && leader != member {
+				first = c.lookerOf(leader)
+			}
+			return l.Helpers(), first
+		}
 	}
 	if c.options.Lookout != nil {
 		c.options.Lookout(member, l)
 	}
 	return l
+}
+
+func (c *Cluster) lacksStore(member uint64) bool {
+	return c.options.LacksStore != nil && c.options.LacksStore(member)
+}
+
+func (c *Cluster) openAs(member uint64, config *tampv1.Store) (*Store, error) {
+	if c.options.StoreOf != nil {
+		if other := c.options.StoreOf(member); other != nil {
+			return other, nil
+		}
+	}
+	return c.Open(config)
+}
+
+func (c *Cluster) lookerOf(member uint64) shipper.Looker {
+	return func(ctx context.Context, look *tampv1.StoreLook) ([]string, error) {
+		store, err := c.openAs(member, look.GetStore())
+		if err != nil {
+			return nil, err
+		}
+		return s3store.Look(ctx, store, look)
+	}
 }
 
 // LookAtStore is a shipper.Looker that no member's lack of the store hinders.
@@ -224,10 +257,10 @@ func (c *Cluster) runChores(ctx context.Context, h *host, lookout *shipper.Looko
 	}
 	runner := chores.Runner{Env: cmp.Or[chores.Env](c.options.Env, chores.Machine{}), Shard: h, Log: slog.New(slog.DiscardHandler)}
 	open := func(config *tampv1.Store) (*Store, error) {
-		if c.cutOff.Load() || c.options.LacksStore != nil && c.options.LacksStore(h.member) {
+		if c.cutOff.Load() || c.lacksStore(h.member) {
 			return nil, ErrDown
 		}
-		return c.Open(config)
+		return c.openAs(h.member, config)
 	}
 	runner.RepeatAll(ctx, roster.Chores(runner.Env, cfg, c.Genesis, h.id, h, checks.NewDesk(runner.Env.Now, 0), open, runner.Log))
 }
