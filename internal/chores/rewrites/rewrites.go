@@ -44,10 +44,13 @@ func startUpTo(ctx context.Context, shard Shard, id uint32, table catalog.TableI
 	if err != nil || len(starts) == 0 {
 		return err
 	}
-	var commands []*wire.Command
-	for some := range slices.Chunk(starts[:min(most, len(starts))], startsPerCommand) {
+	_, err = shard.Log(ctx, id, commandsOf(table, starts[:min(most, len(starts))])...)
+	return err
+}
+
+func commandsOf(table catalog.TableID, starts []*wire.RewriteStart) (commands []*wire.Command) {
+	for some := range slices.Chunk(starts, startsPerCommand) {
 		commands = append(commands, &wire.Command{Op: &wire.Command_StartRewrites{StartRewrites: &wire.StartRewrites{Table: uint64(table), Starts: some}}})
 	}
-	_, err = shard.Log(ctx, id, commands...)
-	return err
+	return commands
 }

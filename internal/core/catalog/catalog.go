@@ -41,6 +41,8 @@ type Observer interface {
 	Unfenced(t *Table, first Cell, last *Cell)
 	// Uses is asked between entries. If it says no, the table may fall asleep, and is another Table when it wakes.
 	Uses(t *Table) bool
+	// MayMerge is asked between entries. It reports whether a merge in a cell may be waiting for a worker.
+	MayMerge(t *Table, cell Cell) bool
 }
 
 // Catalog is the state of one shard, with the roles that act on it. The package's comment has a map of those.
@@ -251,6 +253,7 @@ func (Nobody) Unfenced(*Table, Cell, *Cell)                {}
 func (Nobody) JobWaits(*Job)                               {}
 func (Nobody) AttemptEnded(*Job, AttemptEnd)               {}
 func (Nobody) RoundEnded(*Merge)                           {}
+func (Nobody) MayMerge(*Table, Cell) bool                  { return false }
 func (Nobody) Uses(*Table) bool                            { return false }
 func (Nobody) TableChanged(*Table)                         {}
 func (Nobody) Forced(*Table, *tampv1.Cells)                {}

@@ -41,6 +41,22 @@ func (rd *Reader) PackingAfter(id TableID) func(yield func(*Table) bool) {
 	return rd.ahead.tablesOf(&rd.tables.packTables.listing, id)
 }
 
+// MayCopyOut is MayStart for a copy out of a pack. A merge that waits for a worker goes first, since it takes many
+// files out of their packs in one job. A copy would hold its run against that merge.
+func (rd *Reader) MayCopyOut(t *Table, s *wire.RewriteStart) bool {
+	return t.MayStart(s) && !rd.observer.MayMerge(t, Cell{Partition: s.GetPartition(), Window: s.GetWindow()})
+}
+
+// OpenCopies returns how many of the table's open merges only copy files out of packs.
+func (t *Table) OpenCopies() (n int) {
+	for _, m := range t.merges {
+		if m.saved.GetRewrite() == wire.RewriteKind_REWRITE_KIND_UNPACK {
+			n++
+		}
+	}
+	return n
+}
+
 // VersionAndRevision costs less than Info.
 func (t *Table) VersionAndRevision() (version, revision uint64) {
 	return uint64(t.state.Version), t.state.Revision

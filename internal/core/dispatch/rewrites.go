@@ -114,6 +114,16 @@ func wantedInPlace(islands []coretable.Island) (parts []*wire.Part) {
 	return parts
 }
 
+// MayMerge implements catalog.Observer. While workers are idle, a cell is ready only until their next claim.
+func (d *Dispatcher) MayMerge(of *catalog.Table, key catalog.Cell) bool {
+	t := d.tables[of.ID()]
+	if t == nil {
+		return d.walking && d.walked < of.ID() && of.Restless()
+	}
+	c := t.known[key]
+	return d.scanning(t) || c != nil && (t.turns.has(c) || c.cold)
+}
+
 // Unfenced implements catalog.Observer.
 func (d *Dispatcher) Unfenced(of *catalog.Table, first catalog.Cell, last *catalog.Cell) {
 	if !of.Planned() {

@@ -24,12 +24,15 @@ type UnpackWalk struct {
 // NewUnpackWalk returns one that is at a table's start.
 func NewUnpackWalk() *UnpackWalk { return &UnpackWalk{OldestMs: math.MaxInt64, next: table.FirstPlace} }
 
-// Step reads about so many runs. It returns a rewrite for each that has a packed file and arrived by a time, and whether any runs are left.
+// startsPerStep bounds what a caller holds while its table has no room for more jobs.
+const startsPerStep = 2 * table.MaxOpenRewrites
+
+// Step reads about so many runs, or fewer if many are due. It returns a rewrite for each that has a packed file and arrived by a time, and whether any runs are left.
 func (w *UnpackWalk) Step(im *table.Image, arrivedByMs int64, maxRuns int) (starts []*wire.RewriteStart, more bool) {
 	limit := w.Read + maxRuns
-	for more = true; more && w.Read < limit; w.Read += table.RunsPerSeek {
+	for more = true; more && w.Read < limit && len(starts) < startsPerStep; w.Read += table.RunsPerSeek {
 		end := im.RunList().Stretch(&tampv1.Cells{}, math.MaxUint64, w.next, func(run *runstore.Run) bool {
-			if w.Read >= limit {
+			if w.Read >= limit || len(starts) == startsPerStep {
 				return false
 			}
 			if w.Read++; !im.Live(run) || !hasPacked(run) {
