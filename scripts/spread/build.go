@@ -45,7 +45,7 @@ func build(ctx context.Context, o options, dir string, patterns []string, out io
 	}
 	for round := range len(rounds) {
 		// The compiler yields to tests that run beside it. As under go test, programs have no data for debuggers.
-		compile := exec.CommandContext(ctx, "nice", slices.Concat([]string{"-n", "5", "go", "test", "-c", "-ldflags=-s -w", "-o", filepath.Join(dir, strconv.Itoa(round)) + "/"}, flags, rounds[round])...)
+		compile := exec.CommandContext(ctx, "nice", slices.Concat([]string{"-n", "10", "go", "test", "-c", "-ldflags=-s -w", "-o", filepath.Join(dir, strconv.Itoa(round)) + "/"}, flags, rounds[round])...)
 		if text, err := compile.CombinedOutput(); err != nil {
 			return nil, fmt.Errorf("building the tests: %w\n%s", err, text)
 		}

@@ -1,12 +1,14 @@
-// Spread runs Go tests with each top-level test in a process of its own, as many at once as the idle cores allow.
+// Spread runs Go tests with each top-level test in a process of its own, as many at once as a budget of cores allows.
 // Most of this repository's slow tests wait on clocks, and many cannot share a process. From the repository's root:
 //
 //	go run ./scripts/spread [-race] [-tags TAGS] [-run REGEXP] [-short] [-v] PACKAGE...
 //
+// Each test is charged the cores that it used in its last run, and runs that name the same -budget share the machine's cores.
 // The longest tests of the last run start first. No result is cached, and no test is tried twice.
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -14,16 +16,17 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"runtime"
 	"syscall"
 	"time"
 )
 
 type options struct {
-	race, short, verbose bool
-	tags, run, times     string
-	most, parallel       int
-	timeout              time.Duration
+	race, short, verbose, untimed bool
+	tags, run, times, budget      string
+	most, parallel                int
+	timeout                       time.Duration
 }
 
 func main() {
@@ -48,6 +51,8 @@ func run(ctx context.Context, args []string, out io.Writer) error {
 	flags.DurationVar(&o.timeout, "timeout", 10*time.Minute, "fail a test that takes longer")
 	flags.IntVar(&o.most, "j", 2*runtime.GOMAXPROCS(0), "the most tests to run at once, however idle the cores are")
 	flags.StringVar(&o.times, "times", defaultTimes(), "the folder that remembers how long each test took")
+	flags.StringVar(&o.budget, "budget", "", "a folder through which runs share one budget of cores; by default each run has its own")
+	flags.BoolVar(&o.untimed, "untimed", false, "the tests have no bounds in real time, so start -j of them whatever the budget")
 	if err := flags.Parse(args); err != nil {
 		return err
 	}
@@ -65,8 +70,8 @@ func run(ctx context.Context, args []string, out io.Writer) error {
 	}
 	longestFirst(o, tests)
 	report := newReport(out, o.verbose, tests)
-	runAll(ctx, o, tests, report.add)
-	if err := context.Cause(ctx); err != nil {
+	o.budget = cmp.Or(o.budget, filepath.Join(dir, "budget"))
+	if err := cmp.Or(runAll(ctx, o, tests, report.add), context.Cause(ctx)); err != nil {
 		return err
 	}
 	if err := remember(o, tests); err != nil {

@@ -70,7 +70,7 @@ func (r *report) finish() error {
 		fmt.Fprintf(r.out, "slowest: %s\n", t)
 	}
 	for _, t := range r.failed {
-		fmt.Fprintf(r.out, "failed: %s: %v\n", t, t.err)
+		fmt.Fprintf(r.out, "failed: %s: %v\n%s", t, t.err, causes(string(t.output)))
 	}
 	fmt.Fprintf(r.out, "%d passed, %d failed, %d skipped\n", r.passed, len(r.failed), r.skipped)
 	switch {

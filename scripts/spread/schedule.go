@@ -7,26 +7,19 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
-	"runtime"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 )
 
-const (
-	// Tests have time bounds, so new ones start only while less than this share of the cores is busy.
-	busiest      = 0.6
-	samplePeriod = 200 * time.Millisecond
-	// A cluster takes a while to show what load it brings. Until then its test's expected load is added.
-	warmUp = 2 * time.Second
-)
+// A cluster takes a while to show what load it brings.
+const warmUp = 2 * time.Second
 
 type test struct {
 	*suite
 	name string
-	// What the last run leads us to expect.
+	// What the last run leads us to expect. The millicores are 0 if there was none.
 	expected   time.Duration
 	millicores int64
 
@@ -59,45 +52,40 @@ func (t *test) run(ctx context.Context, o options) {
 }
 
 // runAll starts the tests in order, and passes each to done when it has ended.
-func runAll(ctx context.Context, o options, tests []*test, done func(*test)) {
-	var (
-		group   sync.WaitGroup
-		running atomic.Int64
-		warming atomic.Int64 // Millicores of the tests that are warming up.
-		spare   int64        // Millicores, at the last sample.
-	)
+func runAll(ctx context.Context, o options, tests []*test, done func(*test)) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	cores, err := openBudget(ctx, o.budget)
+	if err != nil {
+		return err
+	}
+	var group sync.WaitGroup
 	defer group.Wait()
-	cores := runtime.GOMAXPROCS(0)
-	fewest := max(cores/8, 1) // So many run whatever else the machine does.
-	ended := make(chan struct{}, len(tests))
-	ticker := time.NewTicker(samplePeriod)
-	defer ticker.Stop()
-	last := readTicks()
+	running := make(chan struct{}, max(o.most, 1))
 	for _, t := range tests {
-		for n := int(running.Load()); n >= fewest && (n >= o.most || spare <= warming.Load()); n = int(running.Load()) {
-			select {
-			case <-ctx.Done():
-				return
-			case <-ended:
-			case <-ticker.C:
-				now := readTicks()
-				spare, last = int64((busiest-now.busySince(last))*float64(1000*cores)), now
+		running <- struct{}{}
+		release := func() {}
+		if !o.untimed {
+			first, later := chargeOf(o, t)
+			taken, err := cores.take(ctx, first)
+			if err != nil {
+				return err
 			}
+			time.AfterFunc(warmUp, func() { taken.lower(later) })
+			release = taken.release
 		}
-		running.Add(1)
-		warming.Add(t.millicores)
-		warm := time.AfterFunc(warmUp, func() { warming.Add(-t.millicores) })
+		if err := context.Cause(ctx); err != nil {
+			return err
+		}
 		group.Go(func() {
-			if t.run(ctx, o); ctx.Err() == nil {
+			t.run(ctx, o)
+			if release(); ctx.Err() == nil {
 				done(t)
 			}
-			if warm.Stop() {
-				warming.Add(-t.millicores)
-			}
-			running.Add(-1)
-			ended <- struct{}{}
+			<-running
 		})
 	}
+	return nil
 }
 
 // ticks counts the time of the cores that this process may use. Work under nice gives way, so it is not busy.

@@ -1,8 +1,10 @@
 package main
 
 import (
+	"context"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -82,8 +84,11 @@ func TestNewTestsStartFirstAndThenTheLongest(t *testing.T) {
 	if longestFirst(o, tests); !slices.Equal(tests, []*test{fresh, long, short}) {
 		t.Errorf("the order is %v", tests)
 	}
-	if fresh.millicores != 2000 || long.millicores != 3000 || short.millicores != 250 {
-		t.Errorf("they expect %d, %d and %d millicores", fresh.millicores, long.millicores, short.millicores)
+	crowd := &test{suite: &suite{importPath: module + "cmd/tamp"}, name: "TestScripts"}
+	for test, want := range map[*test][2]int64{fresh: {1500, 250}, long: {3000, 3000}, short: {250, 250}, crowd: {8000, 8000}} {
+		if first, later := chargeOf(options{parallel: 8}, test); [2]int64{first, later} != want {
+			t.Errorf("%s is charged %d and then %d millicores, want %v", test.name, first, later, want)
+		}
 	}
 }
 
@@ -95,5 +100,64 @@ func TestOnlyAllowedCoresCountAndNiceWorkIsNotBusy(t *testing.T) {
 	}
 	if busy := parseTicks("", "").busySince(ticks{}); busy != 1 {
 		t.Errorf("an unknown machine is %v busy, want 1", busy)
+	}
+}
+
+func TestTheLastLinesNameEachFailedSubtestWithItsMessage(t *testing.T) {
+	out, _ := spreadOver(t, map[string]string{"p": `
+		func TestBad(t *testing.T) {
+			for _, name := range []string{"sound", "one", "two"} {
+				t.Run(name, func(t *testing.T) { t.Parallel(); if t.Log("from", name); name != "sound" { t.Fail() } })
+			}
+		}
+		func TestCrash(t *testing.T) { go panic("the crash"); select {} }`})
+	last := out[strings.Index(out, "\nfailed: "):]
+	for _, want := range []string{`TestBad/one\n.*from one`, `TestBad/two\n.*from two`, "panic: the crash"} {
+		if !regexp.MustCompile(want).MatchString(last) || strings.Contains(last, "sound") {
+			t.Errorf("want %q, and nothing of the subtest that passed:%s", want, last)
+		}
+	}
+}
+
+func TestRunsShareOneBudget(t *testing.T) {
+	dir := t.TempDir()
+	if err := os.Mkdir(filepath.Join(dir, "charges"), 0o755); err != nil {
+		t.Fatal(err)
+	}
+	one, other := &budget{dir: dir, millicores: 4000, fewest: 2}, &budget{dir: dir, millicores: 4000, fewest: 2}
+	waitsNot, cancel := context.WithCancel(t.Context())
+	cancel()
+	try := func(b *budget, millicores int64, fits bool) charge {
+		t.Helper()
+		taken, err := b.take(waitsNot, millicores)
+		if (err == nil) != fits {
+			t.Fatalf("taking %d millicores gave %v", millicores, err)
+		}
+		return taken
+	}
+	whole := try(one, 9000, true) // It is too large, so it runs alone.
+	try(other, 1, false)
+	whole.lower(3000)
+	try(other, 1001, false)
+	other.busy.Store(3900)
+	second := try(other, 500, true) // Two tests run however busy the cores are.
+	try(other, 500, false)
+	third := try(one, 500, true)
+	whole.release()
+	_ = second.file.Close() // As when its run is killed.
+	try(one, 3500, true).release()
+	third.release()
+}
+
+func TestEachTestThatIsChargedForClustersExists(t *testing.T) {
+	for _, listed := range startsClusters {
+		dir, name, _ := strings.Cut(listed, " ")
+		files, _ := filepath.Glob(filepath.Join("../..", dir, "*_test.go"))
+		if !slices.ContainsFunc(files, func(file string) bool {
+			text, _ := os.ReadFile(file)
+			return strings.Contains(string(text), "func "+name+"(")
+		}) {
+			t.Errorf("there is no %s", listed)
+		}
 	}
 }

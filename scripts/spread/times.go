@@ -34,9 +34,9 @@ func longestFirst(o options, tests []*test) {
 	for _, t := range tests {
 		text, _ := os.ReadFile(t.timeFile(o))
 		var took, cpu time.Duration
-		t.expected, t.millicores = math.MaxInt64, 2000
+		t.expected, t.millicores = math.MaxInt64, 0
 		if _, err := fmt.Sscan(string(text), &took, &cpu); err == nil && took > 0 {
-			t.expected, t.millicores = took, max(int64(1000*cpu/took), 250)
+			t.expected, t.millicores = took, max(int64(1000*cpu/took), 1)
 		}
 		turn[t] = seen[t.suite]
 		seen[t.suite]++

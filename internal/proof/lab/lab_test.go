@@ -87,7 +87,7 @@ func TestEveryScenarioRunsAndVerifies(t *testing.T) {
 		{"scale", "--tables 800 --slots 1200 --files 200000 --big-files 50000 --scale 0.01 --cold 0.25 --duration 500ms",
 			map[string]any{"live_files": 2000.0, "jobs": 100.0}, "bytes_per_file worst_window_p99_ms catch_up_s cold_restart_s"},
 	} {
-		t.Run(test.scenario, func(t *testing.T) {
+		t.Run(test.scenario+" "+strings.TrimSpace(test.flags), func(t *testing.T) {
 			t.Parallel()
 			fields, err := runBench(t, test.scenario, test.flags)
 			if err != nil {
