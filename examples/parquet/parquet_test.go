@@ -46,6 +46,10 @@ type rig struct {
 	acknowledgements io.WriteCloser
 	// The counts of lines that the writers and the checker have printed.
 	added, duplicates, checked atomic.Int64
+	// When a writer last printed, and the longest time between two such lines. The log has it, to tell a stall from a slow checker.
+	mu           sync.Mutex
+	heardAt      time.Time
+	longestPause time.Duration
 }
 
 func TestAggregatesMatchOnEverySnapshotUnderFaults(t *testing.T) {
@@ -70,6 +74,11 @@ func run(t *testing.T, store *tampv1.Store) {
 	})
 	r.must(err)
 	defer r.cluster.Close()
+	defer func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		t.Logf("%d batches were acknowledged, at most %v apart", r.added.Load(), r.longestPause.Round(time.Millisecond))
+	}()
 
 	checker := r.python("check.py")
 	r.acknowledgements, err = checker.StdinPipe()
@@ -186,6 +195,12 @@ func (r *rig) awaitCollection(config *tampv1.Store) int {
 }
 
 func (r *rig) acknowledge(line string) {
+	r.mu.Lock()
+	if !r.heardAt.IsZero() {
+		r.longestPause = max(r.longestPause, time.Since(r.heardAt))
+	}
+	r.heardAt = time.Now()
+	r.mu.Unlock()
 	if strings.HasSuffix(line, "duplicate") {
 		r.duplicates.Add(1)
 	} else {
