@@ -1,6 +1,7 @@
 package crashed
 
 import (
+	"reflect"
 	"strings"
 	"testing"
 )
@@ -15,8 +16,10 @@ func TestEachReleasesChainRestores(t *testing.T) {
 				want, source := r.Backups[from].Tables, r.Backups[from].ID
 				if from == "latest" { // The last writes had not reached the store, and none of them was to these tables.
 					want, source = map[string]contents{"exported": r.Tables["exported"]}, from
-					if copied, ok := r.Tables["copy"]; ok {
-						want["copy"] = copied
+					for _, table := range []string{"copy", "packed"} {
+						if had, ok := r.Tables[table]; ok {
+							want[table] = had
+						}
 					}
 				}
 				r.start("empty")
@@ -35,18 +38,46 @@ func TestEachReleasesChainRestores(t *testing.T) {
 	}
 }
 
-// The deletion was requested at level 4, and a worker of this release carries it out after the upgrade.
+// The deletion was requested at level 4 or 5, and a worker of this release carries it out after the upgrade.
 func TestAnEarlierReleasesOpenDeletionEnds(t *testing.T) {
-	r := open(t, "fifth")
+	t.Parallel()
+	for _, name := range []string{"fifth", "sixth"} {
+		t.Run(name, func(t *testing.T) {
+			r := open(t, name)
+			r.upgradeBesideAWorker()
+			r.tamp("resume", "copy", "--merging")
+			// The copy has three rows from each of the steps 1 to 8, and one of each step's has the step as its value.
+			if before := len(r.Tables["copy"].Rows); before != 24 {
+				t.Fatalf("the copy had %d rows", before)
+			}
+			r.await("the rows above 6 to go", func() bool { return len(r.contents("copy").Rows) == 22 })
+		})
+	}
+}
+
+// The producer "log" had committed the offsets 0 to 40, ten at a time, and its last commit is still in a pack.
+func TestAnEarlierReleasesPacksMergeAndItsOffsetsGoOn(t *testing.T) {
+	r := open(t, "sixth")
+	r.upgradeBesideAWorker()
+	if err := r.put("packed", "--producer", "log", "--from", "30", "--to", "40"); err == nil || !strings.Contains(err.Error(), "was committed with 3 rows") {
+		t.Errorf("other rows for the last offsets gave %v", err)
+	}
+	if err := r.put("packed", "--producer", "log", "--from", "50", "--to", "60"); err == nil {
+		t.Error("a commit could leave a gap after the stored offset")
+	}
+	r.tamp("resume", "packed", "--merging")
+	r.tamp("table", "merge", "packed")
+	r.await("each cell to have one file", func() bool { return len(r.contents("packed").paths()) == 3 })
+	if got, want := r.contents("packed").Rows, r.Tables["packed"].Rows; len(want) != 12 || !reflect.DeepEqual(got, want) {
+		t.Errorf("the table has\n%v\nand had\n%v", got, want)
+	}
+	must(t, r.put("packed", "--producer", "log", "--from", "40", "--to", "50"))
+}
+
+func (r *rig) upgradeBesideAWorker() {
 	r.startOriginals()
 	r.awaitChain()
 	r.finishUpgrade()
 	_, err := r.children.Spawn("worker", "worker", "--cluster", strings.Join(r.Addresses, ","))
-	must(t, err)
-	r.tamp("resume", "copy", "--merging")
-	// The copy has three rows from each of the steps 1 to 8, and one of each step's has the step as its value.
-	if before := len(r.Tables["copy"].Rows); before != 24 {
-		t.Fatalf("the copy had %d rows", before)
-	}
-	r.await("the rows above 6 to go", func() bool { return len(r.contents("copy").Rows) == 22 })
+	must(r.t, err)
 }

@@ -20,7 +20,7 @@ import (
 // The later releases have the chain already. The earlier ones migrate to it.
 var (
 	beforeTheChain = []string{"first", "second", "third-unfinished", "third-half-finished", "third", "third-restored"}
-	withTheChain   = []string{"fourth", "fifth-half-finished", "fifth", "fifth-restored"}
+	withTheChain   = []string{"fourth", "fifth-half-finished", "fifth", "fifth-restored", "sixth-half-finished", "sixth", "sixth-restored"}
 )
 
 type listed struct {

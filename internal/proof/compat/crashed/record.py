@@ -2,7 +2,7 @@
 
     python3 record.py PROGRAMS NAME...
 
-The folder PROGRAMS has the `tamp` of each release that the named clusters need, as "first" to "fifth".
+The folder PROGRAMS has the `tamp` of each release that the named clusters need, as "first" to "sixth".
 
 | NAME | The cluster |
 | --- | --- |
@@ -16,6 +16,9 @@ The folder PROGRAMS has the `tamp` of each release that the named clusters need,
 | fifth-half-finished | That, rolled to the fifth release, and killed in `tamp upgrade finish` |
 | fifth | The fifth release, at level 4, with a restored table and deletions of rows, one of which is open |
 | fifth-restored | That, lost and restored from the chain, so it is in its second epoch |
+| sixth-half-finished | The fifth release, rolled to the sixth, and killed in `tamp upgrade finish` |
+| sixth | The sixth release, at level 5, with what "fifth" has, packs and offsets. Its store has a database, and was killed. |
+| sixth-restored | That, lost and restored from the chain |
 
 NAME.zip has the folders n1 to n3 and store, the store's extended attributes, and served.json. Each cluster has
 loopback addresses of its own. One member is behind, leases are open, garbage waits, and except in a half-finished
@@ -40,8 +43,8 @@ from typing import Any
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-FIRST, SECOND, THIRD, FOURTH, FIFTH = (
-    f"{sys.argv[1]}/{release}" for release in ["first", "second", "third", "fourth", "fifth"]
+FIRST, SECOND, THIRD, FOURTH, FIFTH, SIXTH = (
+    f"{sys.argv[1]}/{release}" for release in ["first", "second", "third", "fourth", "fifth", "sixth"]
 )
 KEYS = {"AWS_ACCESS_KEY_ID": "recorded", "AWS_SECRET_ACCESS_KEY": "recorded-secret-key"}
 # Each member saves snapshots at its own pace.
@@ -195,6 +198,24 @@ class Cluster:
         self.more_tables = ["copy"]
         time.sleep(6)
 
+    def pack_from_a_log(self) -> None:
+        """Leaves what level 5 stores of packs and offsets: merged and unmerged files, in a table that keeps every row."""
+        self.tamp("table", "create", "packed", "--append-only", "--packs", "--fan-in=3")
+        worker = self.start("worker", "--cluster", ",".join(self.addresses), "--slots=1")
+        for step in range(4):
+            rows = [{"key": f"k{step}", "value": "packed", "partition": f"p{i}"} for i in range(3)]
+            offsets = ["--producer=log", f"--from={step * 10}", f"--to={step * 10 + 10}"]
+            self.tamp("put", "packed", *offsets, text="".join(json.dumps(row) + "\n" for row in rows))
+        time.sleep(2)
+        worker.terminate()
+        worker.wait()
+        self.tamp("pause", "packed", "--merging")
+        self.more_tables.append("packed")
+        time.sleep(6)
+
+    def kill_the_store(self) -> None:
+        self.store.kill()
+
     def levels(self) -> list[int]:
         return [shard.get("level", 0) for shard in self.call("status")["shards"]]
 
@@ -247,7 +268,7 @@ class Cluster:
         with zipfile.ZipFile(f"{name}.zip", "w", zipfile.ZIP_DEFLATED, compresslevel=9) as archive:
             for folder in ["n1", "n2", "n3", "store"]:
                 for path in sorted((self.top / folder).rglob("*")):
-                    if path.name == "reserve" or path.parent.name == "ballast":
+                    if path.is_file() and (path.name == "reserve" or path.parent.name == "ballast"):
                         # Megabytes of random bytes that only hold room for a full store. Nothing reads them.
                         archive.writestr(str(path.relative_to(self.top)), bytes(path.stat().st_size))
                     else:
@@ -276,6 +297,12 @@ CLUSTERS: dict[str, tuple[str, list[Callable[[Cluster], None]]]] = {
     "fifth-half-finished": (FOURTH, [rolled(FIFTH), Cluster.crash_in_the_finish]),
     "fifth": (FIFTH, [Cluster.copy_and_delete, Cluster.crash]),
     "fifth-restored": (FIFTH, [Cluster.copy_and_delete, Cluster.restore_from_the_chain, Cluster.crash]),
+    "sixth-half-finished": (FIFTH, [rolled(SIXTH), Cluster.crash_in_the_finish]),
+    "sixth": (SIXTH, [Cluster.copy_and_delete, Cluster.pack_from_a_log, Cluster.crash, Cluster.kill_the_store]),
+    "sixth-restored": (
+        SIXTH,
+        [Cluster.copy_and_delete, Cluster.pack_from_a_log, Cluster.restore_from_the_chain, Cluster.crash],
+    ),
 }
 
 for name in sys.argv[2:]:

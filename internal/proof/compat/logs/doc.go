@@ -7,6 +7,7 @@
 //	Archive          Release    Has
 //	level3.tar.zst   dc786b82   The state's digest after each entry
 //	level4.tar.zst   cea13d4a   That, the outcome of each command, and a hash of the last snapshot
+//	level5.tar.zst   be3313b1   The same
 //
 // # Recording a release
 //

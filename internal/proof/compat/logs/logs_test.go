@@ -12,7 +12,7 @@ import (
 )
 
 func TestAReleasesLogsReplayToItsStatesAndAnswers(t *testing.T) {
-	for archive, hasAnswers := range map[string]bool{"level3.tar.zst": false, "level4.tar.zst": true} {
+	for archive, hasAnswers := range map[string]bool{"level3.tar.zst": false, "level4.tar.zst": true, "level5.tar.zst": true} {
 		t.Run(archive, func(t *testing.T) {
 			t.Parallel()
 			var fields Fields
