@@ -6,6 +6,7 @@ import (
 	"hash/maphash"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"sync"
@@ -35,9 +36,9 @@ type backend struct {
 	syncing, listing, reading, receiving, deleting chan struct{}
 	// turns, by the hash of an upload's id, let one call at a time complete it, abort it or add a part to it.
 	turns [1024]sync.Mutex
-	// moving is for moveLockOf.
-	moving [64]sync.RWMutex
-	seed   maphash.Seed
+	// moving is for moveLockOf, and matching for holdOffDeletes.
+	moving, matching [64]sync.RWMutex
+	seed             maphash.Seed
 }
 
 // openBackend finishes what a crash interrupted. It also changes the working directory to dir.
@@ -70,11 +71,16 @@ func openBackend(dir, bucket string, synced bool) (*backend, error) {
 }
 
 func (b *backend) PutObject(ctx context.Context, in s3response.PutObjectInput) (out s3response.PutObjectOutput, err error) {
-	err = b.publish(in.Bucket, in.Key, func() error {
+	err = b.publish(in.Bucket, in.Key, in.ContentLength, func() error {
 		return b.withBody(in.Body, in.ContentLength, func(body io.Reader) (err error) {
 			in.Body = body
 			// Unlike PutObject, this takes none of the places that versitygw's other calls wait for.
-			out, err = b.PutObjectWithPostFunc(ctx, in, func(*os.File) error { return nil })
+			release := func() {}
+			defer func() { release() }()
+			out, err = b.PutObjectWithPostFunc(ctx, in, func(*os.File) error {
+				release = b.holdOffDeletes(in.Bucket, in.Key, in.IfMatch) // The body has arrived, and the condition is judged next.
+				return nil
+			})
 			return err
 		})
 	})
@@ -90,13 +96,13 @@ func (b *backend) DeleteBucket(ctx context.Context, bucket string) error {
 }
 
 // publish runs a write of versitygw's that gives an object its name, and returns once that name is on disk.
-// With no write, it only moves the object out of the database.
-func (b *backend) publish(bucket, key *string, write func() error) error {
+// With no write, it only moves the object out of the database. The size is nil if it is not known.
+func (b *backend) publish(bucket, key *string, size *int64, write func() error) error {
 	path, err := newObjectPath(bucket, key)
 	if err != nil {
 		return err
 	}
-	if err := b.checkRoom(); err != nil {
+	if err := b.checkRoom(size); err != nil {
 		return err
 	}
 	b.changes.begin(path)
@@ -124,8 +130,11 @@ func (b *backend) prune(path string) {
 }
 
 // checkRoom keeps new files from taking the room that the database needs to delete.
-func (b *backend) checkRoom() error {
-	if b.small != nil && !b.small.HasRoom() {
+func (b *backend) checkRoom(size *int64) error {
+	if size == nil || *size <= 0 {
+		size = new(int64(math.MaxInt64))
+	}
+	if b.small != nil && !b.small.Admit(*size) {
 		return s3err.GetAPIError(s3err.ErrNoSpaceLeftOnDevice)
 	}
 	return nil

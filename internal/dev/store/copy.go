@@ -25,7 +25,7 @@ func (b *backend) CopyObject(ctx context.Context, in s3response.CopyObjectInput)
 	if bucket == aws.ToString(in.Bucket) && key == aws.ToString(in.Key) {
 		algorithm, in.ChecksumAlgorithm = in.ChecksumAlgorithm, ""
 	}
-	err = b.publish(in.Bucket, in.Key, func() (err error) {
+	err = b.publish(in.Bucket, in.Key, nil, func() (err error) {
 		if out, err = b.Posix.CopyObject(ctx, in); err != nil || algorithm == "" {
 			return err
 		}

@@ -23,6 +23,8 @@ const (
 	olderReleasesGuard = posix.MetaTmpDir + "/journal-WAS-REPLACED.start-the-newer-tamp-store-once-with--plain-files"
 	// This attribute of the bucket's folder shows that a copy has left the database out.
 	databaseAttribute = "small-objects"
+	// The sixth release set it to the first of these. Its database lacked a census at first, and on a full disk.
+	mayLackCensus, hasCensus = "1", "2"
 )
 
 // openDatabase makes a bucket's database if it has none.
@@ -35,18 +37,29 @@ func openDatabase(bucket string, synced bool, logger *slog.Logger) (*smalldb.DB,
 	if err == nil {
 		err = errors.Join(guard.Close(), syncPath(dir), syncPath(filepath.Dir(dir)))
 	}
-	if err == nil && !expectsDatabase(bucket) {
-		err = errors.Join(meta.XattrMeta{}.StoreAttribute(nil, bucket, "", databaseAttribute, []byte{'1'}), syncPath(bucket))
-	}
 	if err != nil {
 		return nil, err
 	}
-	return smalldb.Open(dir, smalldb.Options{NoSync: !synced, Logger: logger})
+	db, err := smalldb.Open(dir, smalldb.Options{NoSync: !synced, Logger: logger, HasCensus: expectsCensus(bucket)})
+	if err != nil || attributeOf(bucket) == hasCensus {
+		return db, err
+	}
+	err = errors.Join(syncPath(dir), meta.XattrMeta{}.StoreAttribute(nil, bucket, "", databaseAttribute, []byte(hasCensus)), syncPath(bucket))
+	if err != nil && (attributeOf(bucket) == "" || !smalldb.IsFull(err)) {
+		return nil, errors.Join(err, db.Close())
+	}
+	return db, nil
 }
 
-func expectsDatabase(bucket string) bool {
-	_, err := meta.XattrMeta{}.RetrieveAttribute(nil, bucket, "", databaseAttribute)
-	return err == nil
+func attributeOf(bucket string) string {
+	value, _ := meta.XattrMeta{}.RetrieveAttribute(nil, bucket, "", databaseAttribute)
+	return string(value)
+}
+
+// expectsCensus also holds for segments in a bucket with no attribute, since "cp -a" sets a folder's attributes last.
+func expectsCensus(bucket string) bool {
+	mark := attributeOf(bucket)
+	return mark == hasCensus || mark != mayLackCensus && smalldb.HasSegments(filepath.Join(bucket, databaseFolder))
 }
 
 // settleDatabases checks that no bucket has lost its database, and turns each into files, except that of one bucket.
@@ -56,8 +69,8 @@ func settleDatabases(except string, logger *slog.Logger) error {
 		bucket := entry.Name()
 		dir := filepath.Join(bucket, databaseFolder)
 		switch _, absent := os.Stat(dir); {
-		case gone(absent) && expectsDatabase(bucket):
-			return fmt.Errorf("the folder %s is missing, and the bucket's small objects were in it; put it back, or make it empty to start without them", dir)
+		case gone(absent) && attributeOf(bucket) != "":
+			return fmt.Errorf("the folder %s is missing, and the bucket's small objects were in it; put it back. To start without them, make that folder, with only an empty file named \"census\" in it", dir)
 		case absent == nil && bucket != except:
 			logger.Info("moving small objects from their database to files", "bucket", bucket)
 			if err := MakePlain(bucket, true, logger); err != nil {
@@ -76,10 +89,12 @@ func MakePlain(bucket string, synced bool, logger *slog.Logger) error {
 	}
 	// Where no call syncs a whole file system, each file is synced.
 	together := runtime.GOOS == "linux"
-	written := newFolders()
-	err := eachSmallObject(dir, logger, func(key string, h smalldb.Header, data []byte) error {
-		if together || !synced {
+	written, batch := newFolders(), &stagedFiles{bucket: bucket}
+	err := eachSmallObject(bucket, logger, func(key string, h smalldb.Header, data []byte) error {
+		if !synced {
 			return writeFile(bucket, key, h, data, noSync)
+		} else if together {
+			return batch.add(key, h, data)
 		}
 		path := filepath.Join(bucket, key)
 		if err := writeFile(bucket, key, h, data, (*os.File).Sync); err != nil {
@@ -88,7 +103,9 @@ func MakePlain(bucket string, synced bool, logger *slog.Logger) error {
 		return errors.Join(syncPath(filepath.Dir(path)), written.syncNames(path))
 	})
 	if err == nil && together && synced {
-		err = syncFileSystem(bucket)
+		if err = batch.name(); err == nil {
+			err = syncFileSystem(bucket)
+		}
 	}
 	if err != nil {
 		return err
@@ -107,6 +124,36 @@ func MakePlain(bucket string, synced bool, logger *slog.Logger) error {
 	return os.RemoveAll(scrap)
 }
 
+// stagedFiles are written, and get their names only after one sync of them all. A power cut could otherwise leave a name with no bytes.
+type stagedFiles struct {
+	bucket       string
+	keys, staged []string
+}
+
+func (s *stagedFiles) add(key string, h smalldb.Header, data []byte) error {
+	const most = 4096
+	staged, err := stageFile(s.bucket, key, h, data, noSync)
+	if err != nil {
+		return err
+	}
+	if s.keys, s.staged = append(s.keys, key), append(s.staged, staged); len(s.keys) < most {
+		return nil
+	}
+	return s.name()
+}
+
+// syncStaged is a variable so that a test can tell what a power cut would keep.
+var syncStaged = syncFileSystem
+
+func (s *stagedFiles) name() error {
+	err := syncStaged(s.bucket)
+	for i := 0; i < len(s.keys) && err == nil; i++ {
+		err = nameFile(s.staged[i], filepath.Join(s.bucket, s.keys[i]))
+	}
+	s.keys, s.staged = nil, nil
+	return err
+}
+
 func noSync(*os.File) error { return nil }
 
 // CopyDatabase gives another bucket's folder the small objects of one whose store is stopped or paused. It syncs nothing.
@@ -114,8 +161,8 @@ func CopyDatabase(from, to string) error {
 	return smalldb.Copy(filepath.Join(from, databaseFolder), filepath.Join(to, databaseFolder))
 }
 
-func eachSmallObject(dir string, logger *slog.Logger, visit func(key string, h smalldb.Header, data []byte) error) error {
-	db, err := smalldb.Open(dir, smalldb.Options{ReadOnly: true, Logger: logger})
+func eachSmallObject(bucket string, logger *slog.Logger, visit func(key string, h smalldb.Header, data []byte) error) error {
+	db, err := smalldb.Open(filepath.Join(bucket, databaseFolder), smalldb.Options{ReadOnly: true, Logger: logger, HasCensus: expectsCensus(bucket)})
 	if err != nil {
 		return err
 	}

@@ -78,7 +78,7 @@ func (b *backend) remove(paths []string) []error {
 					failures[i] = refused
 					continue
 				}
-				failures[i] = unlink(paths[i])
+				failures[i] = b.removeFile(paths[i])
 				b.kept.note(paths[i])
 			}
 		})
@@ -92,6 +92,18 @@ func (b *backend) remove(paths []string) []error {
 		b.prune(path)
 	}
 	return failures
+}
+
+func (b *backend) removeFile(path string) error {
+	lock := &b.matching[b.moveLockOf(path)]
+	lock.RLock()
+	defer lock.RUnlock()
+	if b.small != nil && b.small.IsShort() {
+		if info, err := os.Lstat(path); err == nil && !info.IsDir() {
+			defer b.small.Earn(info.Size())
+		}
+	}
+	return unlink(path)
 }
 
 // unlink removes an object and leaves its folder. As in S3, removing what is no object succeeds.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"io/fs"
+	"path"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -24,11 +25,21 @@ func isOverwriting(name string) bool {
 	return strings.HasPrefix(name, ".") && overwriting.MatchString(name)
 }
 
+// isOwnPath reports whether a key, or a listing's prefix, leads into the folder that has the database and unfinished uploads.
+func isOwnPath(key string) bool {
+	first, _, _ := strings.Cut(path.Clean("/" + key)[1:], "/")
+	return strings.EqualFold(first, posix.MetaTmpDir) // Some file systems ignore case.
+}
+
+func isPlainKey(key string) bool {
+	return fs.ValidPath(key) && !isOwnPath(key) && !isOverwriting(path.Base(key))
+}
+
 // objectPath refuses keys that are not plain paths, such as "a/", "a//b" and "../a". A file system
 // would give them the name of another key, of a folder, or of something outside the bucket.
 func objectPath(bucket, key *string) (string, error) {
 	path := aws.ToString(bucket) + "/" + aws.ToString(key)
-	if !fs.ValidPath(path) || strings.HasPrefix(aws.ToString(key), posix.MetaTmpDir+"/") || isOverwriting(filepath.Base(path)) {
+	if !fs.ValidPath(path) || !isPlainKey(aws.ToString(key)) {
 		return "", s3err.GetAPIError(s3err.ErrInvalidURI)
 	}
 	return filepath.FromSlash(path), nil

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"strings"
 	"syscall"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -64,6 +65,9 @@ func unlessEmpty(s *string) *string { return gateway.GetPtrFromString(aws.ToStri
 func (b *backend) list(ctx context.Context, in *s3.ListObjectsInput, owners bool) (gateway.WalkResults, error) {
 	if _, err := b.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: in.Bucket}); err != nil {
 		return gateway.WalkResults{}, err
+	}
+	if prefix := aws.ToString(in.Prefix); strings.Contains(prefix, "/") && isOwnPath(prefix[:strings.LastIndex(prefix, "/")]) {
+		return gateway.WalkResults{}, nil
 	}
 	b.listing <- struct{}{}
 	defer func() { <-b.listing }()

@@ -199,7 +199,7 @@ func TestAPageShowsAWriteThatIsYetToBeAnswered(t *testing.T) {
 	b := newCountedBucket(t, minKeptNames)
 	in := s3.ListObjectsV2Input{StartAfter: new("a/0001"), MaxKeys: aws.Int32(1)}
 	b.page(in)
-	if err := b.publish(new("bucket"), new("a/0001+"), func() error {
+	if err := b.publish(new("bucket"), new("a/0001+"), nil, func() error {
 		b.add("a/0001+")
 		if keys, _ := b.page(in); keys[0] != "a/0001+" {
 			t.Errorf("the page has %q", keys)

@@ -48,7 +48,7 @@ func (b *backend) CreateMultipartUpload(ctx context.Context, in s3response.Creat
 // UploadPart syncs the part again after its last attribute, so that a completion after a power cut finds it whole or not at all.
 // It then names the part in the upload's turn, and only if the upload is still open. versitygw would make its folder again, where nothing looks.
 func (b *backend) UploadPart(ctx context.Context, in *s3.UploadPartInput) (out *s3.UploadPartOutput, err error) {
-	if err := b.checkRoom(); err != nil {
+	if err := b.checkRoom(nil); err != nil {
 		return nil, err
 	}
 	var parts string
@@ -136,7 +136,8 @@ func (b *backend) CompleteMultipartUpload(ctx context.Context, in *s3.CompleteMu
 		return out, "", err
 	}
 	defer turn.Unlock()
-	err = b.publish(in.Bucket, in.Key, func() error {
+	err = b.publish(in.Bucket, in.Key, nil, func() error {
+		defer b.holdOffDeletes(in.Bucket, in.Key, in.IfMatch)()
 		if uploadOf(bucket, key) == id {
 			// A crash may have left some of the parts of an upload that was completed.
 			if err := os.RemoveAll(parts); err != nil {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"io/fs"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -20,7 +19,8 @@ import (
 func (b *backend) GetObject(ctx context.Context, in *s3.GetObjectInput) (*s3.GetObjectOutput, error) {
 	out, err := b.readSmall(in, true)
 	if out == nil && err == nil {
-		return b.Posix.GetObject(ctx, in)
+		return ofOneVersion(ctx, in.Bucket, in.Key, func() (*s3.GetObjectOutput, error) { return b.Posix.GetObject(ctx, in) },
+			func(out *s3.GetObjectOutput) { _ = out.Body.Close() })
 	}
 	return out, err
 }
@@ -34,7 +34,7 @@ func (b *backend) HeadObject(ctx context.Context, in *s3.HeadObjectInput) (*s3.H
 		return nil, err
 	}
 	if got == nil {
-		return b.Posix.HeadObject(ctx, in)
+		return ofOneVersion(ctx, in.Bucket, in.Key, func() (*s3.HeadObjectOutput, error) { return b.Posix.HeadObject(ctx, in) }, func(*s3.HeadObjectOutput) {})
 	}
 	return &s3.HeadObjectOutput{
 		AcceptRanges: got.AcceptRanges, ContentLength: got.ContentLength, ContentRange: got.ContentRange, ContentType: got.ContentType,
@@ -103,9 +103,9 @@ func (b *backend) readSmall(in *s3.GetObjectInput, withData bool) (*s3.GetObject
 	return out, nil
 }
 
-// checkReadable keeps a key such as "a//b", which no object has, from reading another's file.
+// checkReadable keeps a key such as "a//b", which no object has, from reading another's file, or one of the store's own.
 func checkReadable(key string) error {
-	if !fs.ValidPath(key) {
+	if !isPlainKey(key) {
 		return s3err.GetAPIError(s3err.ErrNoSuchKey)
 	}
 	return nil

@@ -86,8 +86,11 @@ func TestAStartRemovesWhatNoListingShows(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
+	if err := os.MkdirAll(filepath.Join(bucket, "made/for/a/write"), 0o750); err != nil {
+		t.Fatal(err)
+	}
 	c := connect(t, storetest.StartIn(t, server.Dir), storetest.SecretKey)
-	for _, folder := range []string{"a", ".sgwtmp/multipart/0123"} {
+	for _, folder := range []string{"a", "made", ".sgwtmp/multipart/0123"} {
 		if _, err := os.Stat(filepath.Join(bucket, folder)); !os.IsNotExist(err) {
 			t.Errorf("%s is left: %v", folder, err)
 		}
@@ -133,5 +136,42 @@ func TestUploadsAreListedPageByPage(t *testing.T) {
 	}
 	if len(unseen) > 0 {
 		t.Errorf("%d were not listed", len(unseen))
+	}
+}
+
+func TestTheStoresOwnFilesAreNeitherListedNorRead(t *testing.T) {
+	server := storetest.Start(t)
+	write(t, tampClient(t, server.Store), "a", []byte("a personal value"))
+	segments, _ := filepath.Glob(filepath.Join(server.Dir, storetest.Bucket, ".sgwtmp/small-objects/*.seg"))
+	if len(segments) != 1 {
+		t.Fatal(segments)
+	}
+	key := "/.sgwtmp/small-objects/" + filepath.Base(segments[0])
+	for _, request := range []*http.Request{
+		signed(t, server, http.MethodGet, key, nil), signed(t, server, http.MethodHead, key, nil), signed(t, server, http.MethodGet, key+"?tagging=", nil),
+		signed(t, server, http.MethodPut, "/c", nil, "X-Amz-Copy-Source", storetest.Bucket+key),
+	} {
+		if got := ask(t, request); got.status/100 != 4 {
+			t.Errorf("%s %s got %d", request.Method, request.URL, got.status)
+		}
+	}
+	for _, prefix := range []string{"", ".sgw", ".sgwtmp", ".sgwtmp%2F", ".sgwtmp%2Fsmall-objects%2F0", ".%2F.sgwtmp%2Fsmall-objects%2F", "a%2F..%2F.sgwtmp%2F"} {
+		for _, delimiter := range []string{"", "%2F"} {
+			if got := ask(t, signed(t, server, http.MethodGet, "?delimiter="+delimiter+"&list-type=2&prefix="+prefix, nil)); strings.Contains(got.text, ".seg") || strings.Contains(got.text, "census") {
+				t.Errorf("the prefix %q lists %s", prefix, got.text)
+			}
+		}
+	}
+}
+
+func TestAConditionOnACopysTargetIsRefused(t *testing.T) {
+	server := storetest.Start(t)
+	ask(t, signed(t, server, http.MethodPut, "/source", []byte("second")))
+	ask(t, signed(t, server, http.MethodPut, "/target", []byte("first")))
+	for name, value := range map[string]string{"If-None-Match": "*", "If-Match": `"other"`} {
+		got := ask(t, signed(t, server, http.MethodPut, "/target", nil, "X-Amz-Copy-Source", storetest.Bucket+"/source", name, value))
+		if now := ask(t, signed(t, server, http.MethodGet, "/target", nil)).text; got.status != http.StatusNotImplemented || now != "first" {
+			t.Errorf("%s got %d, and the target has %q", name, got.status, now)
+		}
 	}
 }

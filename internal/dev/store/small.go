@@ -40,11 +40,11 @@ func (b *backend) smallKey(path string) (key string, ok bool) {
 // putSmall puts an object in the database, or declines to.
 func (b *backend) putSmall(path string, h smalldb.Header, data []byte) error {
 	key, ok := b.smallKey(path)
-	if !ok || !b.small.HasRoom() || b.small.IsCrowded() || !b.changes.beginAlone(path) {
+	if !ok || b.small.IsCrowded() || !b.changes.beginAlone(path) {
 		return errUnusual
 	}
 	defer b.changes.endAlone(path)
-	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) || !b.small.Admit(int64(len(data))) {
 		return errUnusual
 	}
 	return b.small.Put(key, h, data)
@@ -96,7 +96,7 @@ func (b *backend) asFile(bucket, key string) error {
 	if !b.isSmall(bucket + "/" + key) {
 		return nil
 	}
-	return b.publish(&bucket, &key, nil)
+	return b.publish(&bucket, &key, nil, nil)
 }
 
 // removeSmall removes from the database what it has of some paths, whose changes the caller has begun.
@@ -124,10 +124,19 @@ const stagedPrefix = "staged-"
 
 // writeFile writes an object as a file in a bucket's folder, as versitygw would have. It calls sync before the file has its name.
 func writeFile(bucket, key string, h smalldb.Header, data []byte, sync func(*os.File) error) error {
-	const folderMode, fileMode = 0o755, 0o644
-	staged, err := os.CreateTemp(filepath.Join(bucket, posix.MetaTmpDir), stagedPrefix)
+	staged, err := stageFile(bucket, key, h, data, sync)
 	if err != nil {
 		return err
+	}
+	return nameFile(staged, filepath.Join(bucket, key))
+}
+
+const folderMode, fileMode = 0o755, 0o644
+
+func stageFile(bucket, key string, h smalldb.Header, data []byte, sync func(*os.File) error) (path string, _ error) {
+	staged, err := os.CreateTemp(filepath.Join(bucket, posix.MetaTmpDir), stagedPrefix)
+	if err != nil {
+		return "", err
 	}
 	_, err = staged.Write(data)
 	attributes := shortAttributes{}.XattrMeta
@@ -136,15 +145,19 @@ func writeFile(bucket, key string, h smalldb.Header, data []byte, sync func(*os.
 		attributes.StoreAttribute(staged, bucket, key, etagAttribute, []byte(etagOf(h)))); err == nil {
 		err = sync(staged)
 	}
-	path := filepath.Join(bucket, key)
-	if err = errors.Join(err, staged.Close()); err == nil {
-		err = os.MkdirAll(filepath.Dir(path), folderMode)
+	if err = errors.Join(err, staged.Close()); err != nil {
+		_ = os.Remove(staged.Name()) // Otherwise the next start does.
 	}
+	return staged.Name(), err
+}
+
+func nameFile(staged, path string) error {
+	err := os.MkdirAll(filepath.Dir(path), folderMode)
 	if err == nil {
-		err = os.Rename(staged.Name(), path)
+		err = os.Rename(staged, path)
 	}
 	if err != nil {
-		_ = os.Remove(staged.Name()) // Otherwise the next start does.
+		_ = os.Remove(staged) // Otherwise the next start does.
 	}
 	return err
 }

@@ -165,6 +165,7 @@ func serve(ctx context.Context, cfg Config, address string, files *backend) erro
 		S3Options: []s3api.Option{
 			s3api.WithOnListen(ready),
 			s3api.WithMiddleware("/", receiveBody),
+			s3api.WithMiddleware("/", refuseConditionalCopy),
 			s3api.WithMiddleware("/", newFront(files, cfg.AccessKey, cfg.SecretKey).handle),
 		},
 	})

@@ -9,6 +9,9 @@ import (
 // Only a file can have tags.
 
 func (b *backend) PutObjectTagging(ctx context.Context, bucket, key, version string, tags map[string]string) error {
+	if err := checkReadable(key); err != nil {
+		return err
+	}
 	if err := b.asFile(bucket, key); err != nil {
 		return err
 	}

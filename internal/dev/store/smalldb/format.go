@@ -112,10 +112,10 @@ func parseTables(content []byte, marker uint64, size int64) (heads []head, ok bo
 
 // parseSegment returns the heads of a segment's frames, and how many bytes of damage it has stepped over.
 //
-// What is wrong at the end is no damage: it was never synced, and so never acknowledged. Only the last frame can be
-// torn so, and it counts only if all its objects are whole. An earlier object that has rotted is served as it is,
-// as a file would be, and its checksum shows that.
-func parseSegment(content []byte, marker uint64) (heads []head, damaged int64) {
+// So many bytes are known to have been synced. What is wrong at the end, beyond those, is no damage: it was never synced, and so
+// never acknowledged. Only the last frame can be torn so, and it counts only if all its objects are whole.
+// An object that has rotted since its sync is served as it is, as a file would be, and its checksum shows that.
+func parseSegment(content []byte, marker uint64, synced int64) (heads []head, damaged int64) {
 	start := le.AppendUint64(nil, marker)
 	var end int64
 	for at := 0; ; {
@@ -132,8 +132,8 @@ func parseSegment(content []byte, marker uint64) (heads []head, damaged int64) {
 		heads, damaged, end = append(heads, h), damaged+int64(at)-end, h.end()
 		at = int(end)
 	}
-	if len(heads) == 0 {
-		return nil, 0
+	if end <= synced {
+		return heads, damaged + synced - end
 	}
 	whole := true
 	heads[len(heads)-1].each(0, func(_ []byte, e entry) {

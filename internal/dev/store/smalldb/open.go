@@ -32,6 +32,7 @@ func Open(dir string, o Options) (*DB, error) {
 	}
 	if !d.ReadOnly {
 		d.reserve = openReserve(o.fs, filepath.Join(dir, "reserve"), o.Logger)
+		d.earned.Store(firstEarnings)
 		d.HasRoom()
 		d.startWriter()
 	}
@@ -43,6 +44,9 @@ func Copy(from, to string) error {
 	names, err := vfs.Default.List(from)
 	if err == nil {
 		err = vfs.Default.MkdirAll(to, 0o750)
+	}
+	if _, absent := os.Stat(filepath.Join(to, censusName)); err == nil && absent != nil {
+		err = os.WriteFile(filepath.Join(to, censusName), nil, 0o600)
 	}
 	for _, name := range names {
 		if err != nil || !strings.HasSuffix(name, segmentSuffix) {
@@ -56,6 +60,12 @@ func Copy(from, to string) error {
 	return err
 }
 
+// HasSegments reports whether a folder has any.
+func HasSegments(dir string) bool {
+	names, _ := vfs.Default.List(dir)
+	return slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, segmentSuffix) })
+}
+
 func (d *DB) pathOf(s *segment, suffix string) string {
 	return filepath.Join(d.dir, fmt.Sprintf(nameFormat, s.number, s.marker)+suffix)
 }
@@ -67,6 +77,10 @@ func (d *DB) load() error {
 		return err
 	}
 	slices.Sort(names)
+	c, err := d.readCensus()
+	if err != nil {
+		return err
+	}
 	dead := map[place]bool{}
 	for _, name := range slices.Backward(names) {
 		if !strings.HasSuffix(name, segmentSuffix) {
@@ -77,17 +91,20 @@ func (d *DB) load() error {
 		if path := filepath.Join(d.dir, name); err != nil || path != d.pathOf(s, segmentSuffix) || d.segments[s.number] != nil {
 			return fmt.Errorf("%s is no segment of this store; a folder must not be copied over another store's", path)
 		}
+		s.synced = c.syncedOf(s.number)
 		if err := d.loadSegment(s, dead); err != nil {
 			return fmt.Errorf("reading %s: %w", d.pathOf(s, segmentSuffix), err)
 		}
 		d.lastNumber = max(d.lastNumber, s.number)
 	}
-	c, err := d.readCensus()
-	if err == nil {
-		err = d.checkCensus(c)
-	}
-	if err != nil || d.ReadOnly {
+	d.objects.Store(int64(d.index.Len()))
+	if err := d.checkCensus(c); err != nil || d.ReadOnly {
 		return err
+	}
+	if !slices.Contains(names, censusName) {
+		if err := d.writeCensus(nil); err != nil {
+			return err
+		}
 	}
 	for _, name := range names {
 		if base, ok := strings.CutSuffix(name, tablesSuffix); ok {
@@ -115,11 +132,16 @@ func (d *DB) loadSegment(s *segment, dead map[place]bool) (err error) {
 	if err != nil {
 		return err
 	}
-	if scanned && !d.ReadOnly {
-		// The last frame may have been written and not synced. It is about to be served.
-		if err := d.sync(s.file); err != nil {
-			return err
+	if len(heads) > 0 {
+		last := heads[len(heads)-1]
+		if scanned && !d.ReadOnly && last.end() > s.synced {
+			if err := d.secure(s, last); err != nil {
+				return err
+			}
 		}
+		s.synced = last.end()
+	}
+	if scanned && !d.ReadOnly {
 		var tables []byte
 		for _, h := range heads {
 			tables = append(tables, h...)
@@ -130,7 +152,10 @@ func (d *DB) loadSegment(s *segment, dead map[place]bool) (err error) {
 		h.each(s.number, func(key []byte, e entry) {
 			if dead[e.place] {
 				delete(dead, e.place)
-				s.firstDeath = time.Now()
+				// The time of its death is not stored. Counting from now would let restarts keep its bytes for ever.
+				if s.firstDeath.IsZero() || e.Modified().Before(s.firstDeath) {
+					s.firstDeath = e.Modified()
+				}
 			} else if later, replaced := d.index.Set(string(key), e); replaced {
 				// Damage has taken its tombstone. The segment must go soon, or the record would return once the later one was deleted.
 				d.index.Set(string(key), later)
@@ -146,6 +171,23 @@ func (d *DB) loadSegment(s *segment, dead map[place]bool) (err error) {
 	return nil
 }
 
+// secure puts on disk a segment's last frame, which is about to be served and may never have been synced. The frame is written
+// again first, because after a sync has failed, Linux keeps the bytes in its cache and takes them for saved.
+func (d *DB) secure(s *segment, last head) error {
+	frame := make([]byte, last.end()-last.offset())
+	if n, err := s.file.ReadAt(frame, last.offset()); n < len(frame) {
+		return err
+	}
+	f, err := d.fs.OpenReadWrite(d.pathOf(s, segmentSuffix), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if _, err = f.WriteAt(frame, last.offset()); err == nil || IsFull(err) { // Some file systems need room to overwrite.
+		err = d.sync(f)
+	}
+	return errors.Join(err, f.Close())
+}
+
 // headsOf returns the heads of a sealed segment's frames, and whether it had to read the segment for them.
 func (d *DB) headsOf(s *segment) (heads []head, scanned bool, err error) {
 	if f, err := d.fs.Open(d.pathOf(s, tablesSuffix)); err == nil {
@@ -158,7 +200,7 @@ func (d *DB) headsOf(s *segment) (heads []head, scanned bool, err error) {
 	if n, err := s.file.ReadAt(content, 0); n < len(content) {
 		return nil, true, err
 	}
-	heads, damaged := parseSegment(content, s.marker)
+	heads, damaged := parseSegment(content, s.marker, min(s.synced, s.size))
 	if damaged > 0 {
 		d.Logger.Error(`a file of small objects is damaged, and the objects in that part of it are lost; "tamp verify" names those that matter`,
 			"file", d.pathOf(s, segmentSuffix), "bytes", damaged)

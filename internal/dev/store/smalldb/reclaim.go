@@ -51,11 +51,19 @@ func (d *DB) reclaim(ctx context.Context, now time.Time) (err error) {
 	}
 	var due []candidate
 	full := !d.HasRoom()
+	// Many segments may each have too few deaths to be due, while the puts that those earned have used up their layer of the reserve.
+	starved := d.starved.Swap(false) && full
+	var best candidate
 	d.mu.RLock()
 	for _, s := range d.segments {
 		if needed := d.neededOf(s); s.isDue(needed, now, full) {
 			due = append(due, candidate{s, needed, !s.sealed})
+		} else if starved && !s.firstDeath.IsZero() && (best.segment == nil || s.size-needed > best.size-best.needed) {
+			best = candidate{s, needed, !s.sealed}
 		}
+	}
+	if len(due) == 0 && best.segment != nil {
+		due = append(due, best)
 	}
 	d.mu.RUnlock()
 	slices.SortFunc(due, func(a, b candidate) int {
@@ -134,7 +142,9 @@ func (d *DB) retire(s *segment) error {
 	delete(d.segments, s.number)
 	d.mu.Unlock()
 	d.held.Add(-s.size)
-	return s.file.Close()
+	err := s.file.Close()
+	d.reserve.refill(d.piecesNeeded()) // The next segment needs the room that this one has used.
+	return err
 }
 
 func (d *DB) copyNeeded(s *segment) error {

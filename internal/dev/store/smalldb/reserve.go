@@ -19,15 +19,15 @@ import (
 // IsFull reports whether an error says that the disk, or the user's share of it, is full.
 func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
-// A reserve is files that only take room, so that the database can write tombstones and empty a segment on a full disk.
-// It has the least number of pieces, and as much again as the largest segment may have.
 const (
 	pieceBytes = 4 << 20
-	minPieces  = 2
 	// A disk that was full is not tried again sooner.
 	roomPoll = 100 * time.Millisecond
 )
 
+// A reserve is empty files, called pieces, for which the file system has set room aside. On a full disk a piece is renamed
+// to be the next segment. So its room is never free for a moment, in which another program could take it.
+// room.go says how many pieces there are, and what may use them.
 type reserve struct {
 	fs     vfs.FS
 	dir    string
@@ -40,15 +40,38 @@ type reserve struct {
 	full time.Time
 }
 
+// openReserve keeps the pieces that are there, since on a full disk they could not be made again.
 func openReserve(fs vfs.FS, dir string, logger *slog.Logger) *reserve {
 	r := &reserve{fs: fs, dir: dir, logger: logger}
-	// A copy of the folder, or a crash, may have left pieces that take no room.
-	_ = fs.RemoveAll(dir)
+	names, _ := fs.List(dir) // It is absent at the first start.
+	for r.confirmPiece(r.piece(r.pieces.Load())) {
+		r.pieces.Add(1)
+	}
+	for _, name := range names {
+		if number, err := strconv.ParseInt(name, 10, 64); err != nil || number >= r.pieces.Load() {
+			_ = fs.RemoveAll(filepath.Join(dir, name))
+		}
+	}
 	return r
 }
 
 func (r *reserve) piece(number int64) string {
 	return filepath.Join(r.dir, strconv.FormatInt(number, 10))
+}
+
+// isEmpty is false for a piece that holds its room by having bytes, which is all that some file systems allow.
+func (r *reserve) isEmpty(name string) bool {
+	info, err := r.fs.Stat(name)
+	return err == nil && info.Size() == 0
+}
+
+// confirmPiece sets a piece's room aside again, since a copy of the folder, or a crash, may have left it none.
+func (r *reserve) confirmPiece(name string) bool {
+	if runtime.GOOS != "linux" || !r.isEmpty(name) {
+		return false
+	}
+	f, err := r.fs.OpenReadWrite(name, vfs.WriteCategoryUnspecified)
+	return err == nil && errors.Join(f.Preallocate(0, pieceBytes), f.Close()) == nil
 }
 
 // fill reports whether the reserve has so many pieces, which it makes if there is room.
@@ -61,6 +84,17 @@ func (r *reserve) fill(pieces int64) bool {
 	if time.Since(r.full) < roomPoll {
 		return false
 	}
+	return r.grow(pieces)
+}
+
+// refill is fill for a caller that has just freed some room.
+func (r *reserve) refill(pieces int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.grow(pieces)
+}
+
+func (r *reserve) grow(pieces int64) bool {
 	for ; r.pieces.Load() < pieces; r.pieces.Add(1) {
 		if err := r.makePiece(r.piece(r.pieces.Load())); err != nil {
 			_ = r.fs.Remove(r.piece(r.pieces.Load()))
@@ -99,20 +133,35 @@ func (r *reserve) makePiece(name string) error {
 	return errors.Join(err, f.Close())
 }
 
-// spend gives a piece's room back to the disk, and reports whether there was one. It may be told to leave the last.
-func (r *reserve) spend(leaveLast bool) bool {
+// spend renames a piece, and returns it open. If that cannot be done, it gives the piece's room to the disk, and makes a new file.
+func (r *reserve) spend(path string) (vfs.File, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.noteFull(errors.New("the database is using its reserve"))
-	if n := r.pieces.Load(); n == 0 || n == 1 && leaveLast {
-		return false
+	if r.pieces.Load() == 0 {
+		return nil, syscall.ENOSPC
 	}
-	_ = r.fs.Remove(r.piece(r.pieces.Add(-1)))
-	// Some file systems hand out freed room only after a sync.
-	if dir, err := r.fs.OpenDir(r.dir); err == nil {
-		_ = errors.Join(dir.Sync(), dir.Close())
+	name := r.piece(r.pieces.Add(-1))
+	if r.isEmpty(name) {
+		if f, err := r.fs.ReuseForWrite(name, path, vfs.WriteCategoryUnspecified); err == nil {
+			// A power cut must not leave the segment under the piece's name too.
+			if err := r.syncDir(); err != nil {
+				return nil, errors.Join(err, f.Close(), r.fs.Remove(path))
+			}
+			return f, nil
+		}
 	}
-	return true
+	_ = r.fs.Remove(name)
+	_ = r.syncDir() // Some file systems hand out freed room only after a sync.
+	return r.fs.Create(path, vfs.WriteCategoryUnspecified)
+}
+
+func (r *reserve) syncDir() error {
+	dir, err := r.fs.OpenDir(r.dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
 }
 
 func (r *reserve) trim(pieces int64) {
@@ -122,10 +171,3 @@ func (r *reserve) trim(pieces int64) {
 		_ = r.fs.Remove(r.piece(r.pieces.Add(-1)))
 	}
 }
-
-func (d *DB) piecesNeeded() int64 {
-	return minPieces + min(d.held.Load(), d.segmentBytes+maxFrameBytes)/pieceBytes
-}
-
-// HasRoom reports whether the reserve is whole. While it is not, nothing new should be written to the disk.
-func (d *DB) HasRoom() bool { return d.reserve.fill(d.piecesNeeded()) }

@@ -60,7 +60,9 @@ type Options struct {
 	NoSync bool
 	// ReadOnly changes nothing in the folder. The database then serves only reads.
 	ReadOnly bool
-	Logger   *slog.Logger
+	// HasCensus says that the folder was given a census, so that a folder without one is incomplete.
+	HasCensus bool
+	Logger    *slog.Logger
 	// Tests set these.
 	fs           vfs.FS
 	segmentBytes int64
@@ -71,8 +73,12 @@ type DB struct {
 	Options
 	dir     string
 	reserve *reserve
-	// held is the size of all segments.
-	held atomic.Int64
+	// held is the size of all segments, and objects the length of the index.
+	held, objects atomic.Int64
+	// earned is how many bytes may be written while the reserve is short. See Admit.
+	earned atomic.Int64
+	// starved is set while puts are refused that were admitted.
+	starved atomic.Bool
 
 	// mu guards the index, the segments and their counts.
 	mu         sync.RWMutex
@@ -92,12 +98,16 @@ type segment struct {
 	file   vfs.File
 	// size is that of its whole frames, and live the part of it that records of present objects take.
 	size, live int64
+	// synced is how much of it is known to have reached the disk. Only a crash leaves that less than the size.
+	synced int64
 	// tombstones counts those in it, by the segment that they name.
 	tombstones map[uint32]int64
 	// firstDeath is when one of its objects first went, if any has.
 	firstDeath time.Time
 	// A sealed segment takes no more frames, and nothing is needed of one that is leaving.
 	sealed, leaving bool
+	// wasPiece is set if it came from the reserve.
+	wasPiece bool
 }
 
 // Close must follow every other call.

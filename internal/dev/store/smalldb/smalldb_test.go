@@ -56,74 +56,6 @@ func contents(t testing.TB, d *DB) map[string]string {
 
 var muchLater = time.Now().Add(24 * time.Hour)
 
-// A disk is a file system in memory, with a limit. Its reserve takes room, and no memory.
-type disk struct {
-	vfs.FS
-	mu    sync.Mutex
-	free  int64
-	sizes map[string]int64
-}
-
-func newDisk(fs vfs.FS, free int64) *disk {
-	return &disk{FS: fs, free: free, sizes: map[string]int64{}}
-}
-
-// take returns how much of some room a file gets.
-func (d *disk) take(name string, bytes int64) int64 {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	bytes = min(bytes, d.free)
-	d.free, d.sizes[name] = d.free-bytes, d.sizes[name]+bytes
-	return bytes
-}
-
-func (d *disk) giveBack(prefix string) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	for name, size := range d.sizes {
-		if name == prefix || strings.HasPrefix(name, prefix+"/") {
-			d.free += size
-			delete(d.sizes, name)
-		}
-	}
-}
-
-func (d *disk) Remove(name string) error    { d.giveBack(name); return d.FS.Remove(name) }
-func (d *disk) RemoveAll(name string) error { d.giveBack(name); return d.FS.RemoveAll(name) }
-
-func (d *disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	d.giveBack(name)
-	f, err := d.FS.Create(name, category)
-	return limitedFile{f, d, name}, err
-}
-
-type limitedFile struct {
-	vfs.File
-	disk *disk
-	name string
-}
-
-func (f limitedFile) within(p []byte, write func([]byte) (int, error)) (int, error) {
-	n, err := write(p[:f.disk.take(f.name, int64(len(p)))])
-	if err == nil && n < len(p) {
-		err = syscall.ENOSPC
-	}
-	return n, err
-}
-
-func (f limitedFile) Write(p []byte) (int, error) { return f.within(p, f.File.Write) }
-
-func (f limitedFile) WriteAt(p []byte, at int64) (int, error) {
-	return f.within(p, func(p []byte) (int, error) { return f.File.WriteAt(p, at) })
-}
-
-func (f limitedFile) Preallocate(_, bytes int64) error {
-	if f.disk.take(f.name, bytes) < bytes {
-		return syscall.ENOSPC
-	}
-	return nil
-}
-
 // A history has, for each key, what it may hold: the last change that was acknowledged, and any that is under way. "" is no object.
 type history struct {
 	mu      sync.Mutex
@@ -178,7 +110,7 @@ func TestPowerCutsLoseNothingAndBringNothingBack(t *testing.T) {
 			}
 			return nil
 		})), 1<<40)
-		d := open(t, "/", Options{fs: limited, segmentBytes: 20_000})
+		d := open(t, "/", Options{fs: limited, segmentBytes: 20_000, HasCensus: life > 10})
 		found := contents(t, d)
 		for key, texts := range h.allowed {
 			if !slices.Contains(texts, found[key]) {
@@ -187,7 +119,7 @@ func TestPowerCutsLoseNothingAndBringNothingBack(t *testing.T) {
 			h.allowed[key] = []string{found[key]}
 		}
 		if life%3 == 0 {
-			d.reserve.trim(0)
+			d.reserve.trim(int64(life / 3 % 5))
 			limited.take("filler", 1<<40-random.Int64N(60_000))
 		}
 		var running sync.WaitGroup
@@ -367,7 +299,7 @@ func threeFrames(t testing.TB) (content, tables []byte, marker uint64, ends []in
 func TestASegmentThatIsCutGivesItsWholeFrames(t *testing.T) {
 	content, _, marker, ends := threeFrames(t)
 	for size := range len(content) + 1 {
-		heads, damaged := parseSegment(content[:size], marker)
+		heads, damaged := parseSegment(content[:size], marker, 0)
 		if whole, _ := slices.BinarySearch(ends, size+1); len(heads) != whole || damaged != 0 {
 			t.Fatalf("%d bytes gave %d frames, and %d bytes of damage", size, len(heads), damaged)
 		}
@@ -380,7 +312,7 @@ func TestALastFrameCountsOnlyIfEveryByteIsRight(t *testing.T) {
 	for at := ends[1]; at < ends[2]; at++ {
 		torn := slices.Clone(content)
 		torn[at] ^= 1
-		if heads, damaged := parseSegment(torn, marker); len(heads) != 2 || damaged != 0 {
+		if heads, damaged := parseSegment(torn, marker, 0); len(heads) != 2 || damaged != 0 {
 			t.Fatalf("a wrong byte at %d gave %d frames, and %d bytes of damage", at, len(heads), damaged)
 		}
 	}
@@ -422,15 +354,16 @@ func TestACopyThatIsIncompleteOrLiesOverAnOlderOneIsRefused(t *testing.T) {
 		"is shorter": func(dir string) error {
 			return os.Truncate(filepath.Join(dir, filepath.Base(d.pathOf(d.segments[3], segmentSuffix))), 30)
 		},
-		"is back": func(dir string) error { return Copy(older, dir) },
+		"census is missing": func(dir string) error { return os.Remove(filepath.Join(dir, censusName)) },
+		"is back":           func(dir string) error { return Copy(older, dir) },
 	} {
 		copied := t.TempDir()
 		check(t, errors.Join(os.CopyFS(copied, os.DirFS(dir)), spoil(copied)))
-		if _, err := Open(copied, Options{}); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := Open(copied, Options{HasCensus: true}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q in it", err, want)
 		}
-		check(t, os.Remove(filepath.Join(copied, censusName)))
-		check(t, open(t, copied, Options{}).Close())
+		check(t, os.WriteFile(filepath.Join(copied, censusName), nil, 0o600))
+		check(t, open(t, copied, Options{HasCensus: true}).Close())
 	}
 }
 
@@ -445,7 +378,7 @@ func FuzzSegment(f *testing.F) {
 			le.PutUint32(content[20:], head(content[:frameHeaderBytes+le.Uint32(content[12:])]).sum())
 		}
 		parseTables(content, marker, int64(len(content)))
-		heads, _ := parseSegment(content, marker)
+		heads, _ := parseSegment(content, marker, int64(marker%uint64(len(content)+1)))
 		for _, h := range heads {
 			h.each(0, func(_ []byte, e entry) {
 				if int(e.offset)+int(e.Size) > len(content) {

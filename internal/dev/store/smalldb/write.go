@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -141,12 +142,15 @@ func (d *DB) writeFrame(changes []change) (n int, err error) {
 	for _, c := range effective {
 		d.frame = append(d.frame, c.data...)
 	}
-	for {
-		err = d.appendFrame(headBytes, dataBytes)
-		// The last of the reserve is for deletes.
-		if !IsFull(err) || d.Err() != nil || !d.reserve.spend(dataBytes > 0) {
-			break
+	highest, alike := changes[0].layer(), n
+	for i := range changes[:n] {
+		if l := changes[i].layer(); l != changes[0].layer() {
+			highest, alike = max(highest, l), min(alike, i)
 		}
+	}
+	err = d.appendFrame(highest, headBytes, dataBytes)
+	if IsFull(err) && d.Err() == nil && alike < n {
+		return d.writeFrame(changes[:alike]) // A delete must not fail for the sake of a put beside it.
 	}
 	if err != nil {
 		return n, err
@@ -187,10 +191,33 @@ func (d *DB) startFrame(changes []change) (n int, effective []*change, dataBytes
 	return n, effective, dataBytes
 }
 
-// appendFrame writes the frame and syncs it. If the disk is full, the segment is left as it was.
-func (d *DB) appendFrame(headBytes int, dataBytes int64) error {
+// appendFrame writes the frame and syncs it. On a full disk it uses the reserve, if a change of some layer may.
+func (d *DB) appendFrame(l layer, headBytes int, dataBytes int64) error {
+	if d.active != nil && d.active.wasPiece && !d.mayUseReserve(l, int64(len(d.frame))) {
+		return syscall.ENOSPC
+	}
+	err := d.appendTo(d.create, headBytes, dataBytes)
+	for IsFull(err) && d.Err() == nil && d.reserve.pieces.Load() > 0 && d.mayUseReserve(l, int64(len(d.frame))) {
+		err = d.appendTo(d.takePiece, headBytes, dataBytes)
+	}
+	return err
+}
+
+func (d *DB) create(s *segment) (err error) {
+	s.file, err = d.fs.Create(d.pathOf(s, segmentSuffix), vfs.WriteCategoryUnspecified)
+	return err
+}
+
+func (d *DB) takePiece(s *segment) (err error) {
+	s.file, err = d.reserve.spend(d.pathOf(s, segmentSuffix))
+	s.wasPiece = true
+	return err
+}
+
+// appendTo adds the frame to the active segment, for which it may have to make a file. If the disk is full, the segment is left as it was.
+func (d *DB) appendTo(makeFile func(*segment) error, headBytes int, dataBytes int64) error {
 	if d.active == nil {
-		if err := d.startSegment(); err != nil {
+		if err := d.startSegment(makeFile); err != nil {
 			return err
 		}
 	}
@@ -200,9 +227,7 @@ func (d *DB) appendFrame(headBytes int, dataBytes int64) error {
 	if IsFull(err) && written < len(d.frame) {
 		// The file may end in part of the frame, which no start can take for whole. Its room is wanted, but a power cut
 		// could bring it back, so nothing is written in its place. Nor is there room for the segment's tables.
-		if f, ok := s.file.(interface{ Truncate(size int64) error }); ok {
-			_ = f.Truncate(s.size)
-		}
+		s.cutOffTail()
 		d.tables = d.tables[:0]
 		d.sealActive()
 		return err
@@ -217,11 +242,18 @@ func (d *DB) appendFrame(headBytes int, dataBytes int64) error {
 	return err
 }
 
-func (d *DB) startSegment() (err error) {
+// cutOffTail gives the disk whatever room the file has beyond its frames.
+func (s *segment) cutOffTail() {
+	if f, ok := s.file.(interface{ Truncate(size int64) error }); ok {
+		_ = f.Truncate(s.size)
+	}
+}
+
+func (d *DB) startSegment(makeFile func(*segment) error) error {
 	// A number that has been tried is not used again, since its file may yet come back.
 	d.triedNumber = max(d.triedNumber, d.lastNumber) + 1
 	s := &segment{number: d.triedNumber, marker: rand.Uint64(), tombstones: map[uint32]int64{}}
-	if s.file, err = d.fs.Create(d.pathOf(s, segmentSuffix), vfs.WriteCategoryUnspecified); err != nil {
+	if err := makeFile(s); err != nil {
 		return err
 	}
 	if err := d.syncDir(); err != nil {
@@ -247,6 +279,9 @@ func (d *DB) sealActive() {
 		d.active = nil
 		return
 	}
+	if s.wasPiece {
+		s.cutOffTail()
+	}
 	d.saveTables(s, d.tables)
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -260,7 +295,7 @@ func (d *DB) apply(h head, effective []*change) {
 	d.held.Add(h.end() - s.size)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	s.size = h.end()
+	s.size, s.synced = h.end(), h.end()
 	h.each(s.number, func([]byte, entry) {}, func(of place) { s.tombstones[of.segment]++ })
 	offset := uint32(h.offset()) + uint32(len(h))
 	for _, c := range effective {
@@ -268,6 +303,7 @@ func (d *DB) apply(h head, effective []*change) {
 		var found bool
 		if c.kind == remove {
 			old, found = d.index.Delete(c.key)
+			d.Earn(int64(old.Size))
 		} else {
 			old, found = d.index.Set(c.key, entry{c.header, place{s.number, offset}})
 			s.live, offset = s.live+roomOf(c.key, c.header), offset+c.header.Size
@@ -280,4 +316,5 @@ func (d *DB) apply(h head, effective []*change) {
 			was.firstDeath = now
 		}
 	}
+	d.objects.Store(int64(d.index.Len()))
 }
