@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"sync"
 
@@ -71,7 +72,7 @@ func (i *inspector) inspectOpen(ctx context.Context, path string, object io.Read
 			err = i.addColumns(wider)
 		}
 		if err == nil && !i.exported {
-			err = parquet.CheckDecimals(ctx, spec, object, size)
+			err = parquet.CheckStored(ctx, spec, object, size, true)
 		}
 		if err == nil && place != nil {
 			err = place(object)
@@ -118,6 +119,9 @@ func (i *inspector) inspectColumns(ctx context.Context, path string, size int64)
 	if err == nil && wider != spec {
 		err = i.addColumns(wider)
 	}
+	if err == nil && !i.exported {
+		err = parquet.CheckStored(ctx, spec, object, size, false)
+	}
 	if err != nil {
 		return err
 	}
@@ -144,7 +148,13 @@ func (i *inspector) addColumns(wider *tampv1.TableSpec) error {
 	i.mu.Lock()
 	defer i.mu.Unlock()
 	if i.schema != nil {
-		if added, err = i.schema.Admit(added, columns.Stored); err != nil {
+		// A new column of INT96 times gets the finest unit that any file needs.
+		finer := i.schema.Int96Units()
+		maps.Copy(finer, added.Int96Units())
+		for path, nanos := range i.schema.Int96Units() {
+			finer[path] = finer[path] || nanos
+		}
+		if added, err = i.schema.WithInt96Units(finer).Admit(added.WithInt96Units(finer), columns.Stored); err != nil {
 			return fmt.Errorf("it cannot be merged with the other files: %w", err)
 		}
 	}

@@ -21,6 +21,8 @@ type adapter struct {
 	hasValues, unchanged bool
 	// definitions has the leaf's level for each of the source's.
 	definitions []byte
+	// nullKeys has the source's levels at which the key of a map is null. Older writers declare keys as optional.
+	nullKeys []byte
 	// Items that repeat deeper than this are of lists that the leaf is not in.
 	maxRepetition byte
 	// convert is nil if a vector holds the values of both leaves alike. changesBits is set if they then hash otherwise.
@@ -55,12 +57,15 @@ func newAdapter(file *schema, leaf *node) *adapter {
 	for i, p := range own {
 		column.Fill(a.definitions[p.defined:], wider[i].defined)
 		column.Fill(a.definitions[p.filled:], wider[i].filled)
+		if p.nullable && !wider[i].nullable && p.isKey() {
+			a.nullKeys = append(a.nullKeys, p.defined-1)
+		}
 	}
 	if a.hasValues && a.source != leaf {
 		a.convert, a.changesBits = newConverter(a.source, leaf)
 	}
-	// Parts only ever become nullable, so if the deepest levels agree, all do.
-	a.unchanged = a.hasValues && a.convert == nil && a.source.maxDefinition == leaf.maxDefinition
+	// Other parts than keys only ever become nullable, so if the deepest levels agree, all do.
+	a.unchanged = a.hasValues && a.convert == nil && a.nullKeys == nil && a.source.maxDefinition == leaf.maxDefinition
 	return a
 }
 
@@ -76,6 +81,9 @@ func (a *adapter) appendAdapted(v *column.Vector) error {
 		definition, repetition := levelAt(from.Definitions, i), levelAt(from.Repetitions, i)
 		if repetition > a.maxRepetition {
 			continue
+		}
+		if slices.Contains(a.nullKeys, definition) {
+			return unfit("column %q has a null for the key of a map, which Parquet does not allow", a.leaf.part.path())
 		}
 		if a.leaf.maxDefinition > 0 {
 			v.Definitions = append(v.Definitions, a.definitions[definition])

@@ -1,7 +1,6 @@
 package parquet
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/apache/arrow-go/v18/arrow"
@@ -21,8 +20,8 @@ const maxAbsentColumns = 100
 type habits struct {
 	// frame is nil unless pandas reads an index, or labels that are not the columns' names.
 	frame *columns.Frame
-	// rawJSON has the paths of the JSON leaves that polars reads as bytes.
-	rawJSON map[string]bool
+	// leaves has those of single leaves, by their paths.
+	leaves map[string]columns.Habit
 }
 
 func (j *job) outputSchema() (*schema, error) {
@@ -38,7 +37,7 @@ func (j *job) outputSchema() (*schema, error) {
 	if kept.frame, err = p.sharedFrame(j.inputs); err != nil {
 		return nil, err
 	}
-	if kept.rawJSON, err = sharedRawJSON(distinct); err != nil {
+	if kept.leaves, err = sharedHabits(distinct); err != nil {
 		return nil, err
 	}
 	table := j.columnsToWrite(distinct, kept)
@@ -56,6 +55,9 @@ func (j *job) outputSchema() (*schema, error) {
 		if err := p.checkCell(table.Joined(j.task.Job.GetWindowSeconds()), in, Cell{run.GetPartition(), run.GetWindow()}); err != nil {
 			return nil, err
 		}
+	}
+	if table, err = p.withUnitsFor(table, j.inputs); err != nil {
+		return nil, err
 	}
 	target, err := targetOf(table, j.inputs, kept)
 	if err != nil {
@@ -136,25 +138,57 @@ func (n *node) isRawJSON() bool {
 	return n.kind.Logical == "JSON" && (!ok || !t.IsUtf8())
 }
 
-// sharedRawJSON blames an input that has such JSON, if another's is described.
-func sharedRawJSON(inputs []*input) (map[string]bool, error) {
-	raw, described := map[string]*input{}, map[string]bool{}
-	for _, in := range slices.Backward(inputs) {
+// habit returns how readers see a leaf, beyond what its type says.
+func (n *node) habit() (h columns.Habit) {
+	described := n.part.arrowType()
+	switch n.kind.Logical {
+	case "JSON":
+		h.AsBytes = n.isRawJSON()
+	case "FLOAT16":
+		h.AsBytes = described == nil || described.ID() != arrow.FLOAT16
+	case "TIME":
+		h.OlderAnnotation = n.LogicalType.Value == nil
+	case "TIMESTAMP":
+		_, zone := n.kind.Clock()
+		timestamp, isDescribed := described.(*arrow.TimestampType)
+		h.OlderAnnotation = n.LogicalType.Value == nil
+		h.Zoneless = zone != "" && (isDescribed && timestamp.TimeZone == "" || !isDescribed && h.OlderAnnotation)
+	}
+	return h
+}
+
+// sharedHabits blames the first input that has a habit, if another has a leaf of that path and type without it.
+func sharedHabits(inputs []*input) (map[string]columns.Habit, error) {
+	shared, first := map[string]*node{}, map[string]*input{}
+	for _, in := range inputs {
 		for _, leaf := range in.leaves {
-			if leaf.isRawJSON() {
-				raw[leaf.part.path()] = in
-			} else if leaf.kind.Logical == "JSON" {
-				described[leaf.part.path()] = true
+			if leaf.habit() != (columns.Habit{}) && shared[leaf.part.path()] == nil {
+				shared[leaf.part.path()], first[leaf.part.path()] = leaf, in
 			}
 		}
 	}
-	paths := map[string]bool{}
-	for _, path := range slices.Sorted(maps.Keys(raw)) {
-		if paths[path] = true; described[path] {
-			return nil, raw[path].blame(unfit("polars reads its JSON column %q as bytes, and that of its neighbours as text; %s", path, howToConvert))
+	habits := map[string]columns.Habit{}
+	for i := 0; i < len(inputs) && len(shared) > 0; i++ {
+		for _, leaf := range inputs[i].leaves {
+			path := leaf.part.path()
+			other := shared[path]
+			if other == nil || other.kind.Logical != leaf.kind.Logical {
+				continue
+			}
+			if habits[path] = other.habit(); leaf.habit() == habits[path] {
+				continue
+			}
+			difference := "DuckDB or polars reads its times in column %q with no zone, and those of its neighbours otherwise; %s"
+			switch leaf.kind.Logical {
+			case "JSON":
+				difference = "polars reads its JSON column %q as bytes, and that of its neighbours as text; %s"
+			case "FLOAT16":
+				difference = "polars reads its half floats in column %q as bytes, and those of its neighbours as numbers; %s"
+			}
+			return nil, first[path].blame(unfit(difference, path, howToConvert))
 		}
 	}
-	return paths, nil
+	return habits, nil
 }
 
 // keepsDigest reports whether a file's rows have the same column digest in another schema.

@@ -237,6 +237,16 @@ func (in *input) storedChunks() (chunks []*column.Chunk, err error) {
 
 // index decodes a part that has no note, and completes its block.
 func (p *pass) index(part *input) error {
+	// Arrow's writers put all of a column's categories in each row group. A copy could take one into a file that has none
+	// of its rows, where no deletion would look for it.
+	for _, leaf := range part.leaves {
+		if !leaf.mayHaveUnusedEntries() {
+			continue
+		}
+		if found, err := (&pass{ctx: p.ctx, progress: p.progress, maxItems: p.maxItems}).hasUnusedEntry(part, leaf); found || err != nil {
+			return cmp.Or(err, column.ErrMustRewrite)
+		}
+	}
 	alone := *part
 	alone.block = nil
 	reading, err := p.codec.newReadingPass(p.ctx, p.schema, []*input{&alone}, p.progress)

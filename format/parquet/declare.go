@@ -59,7 +59,7 @@ func WithStoredColumns(ctx context.Context, store worker.Store, table *tampv1.Ta
 				if err == nil {
 					mu.Lock()
 					defer mu.Unlock()
-					own, err = c.table.Admit(own, columns.Stored)
+					own, err = c.table.Admit(in.inUnitsOf(c.table, own), columns.Stored)
 				}
 				if err != nil {
 					return fmt.Errorf("the table declares no columns, and %q cannot tell them: %w", file.GetPath(), err)

@@ -103,9 +103,7 @@ func (j *job) findsUnusedCategory(p *pass) (_ bool, err error) {
 			if leaf.isCategorical() && slices.Contains(j.table.Dropped, topOf(leaf).Name) {
 				return true, nil
 			}
-			// A file with no Arrow schema does not say which of its columns were categories.
-			isUntold := leaf.stored.Type == footer.ByteArray && leaf.part != nil && leaf.part.arrow == nil
-			if !isUntold && !leaf.isCategorical() || leaf.hasOrderedCategories() {
+			if !leaf.mayHaveUnusedEntries() {
 				continue
 			}
 			j.task.Progress()
@@ -115,6 +113,12 @@ func (j *job) findsUnusedCategory(p *pass) (_ bool, err error) {
 		}
 	}
 	return false, nil
+}
+
+func (n *node) mayHaveUnusedEntries() bool {
+	// A file with no Arrow schema does not say which of its columns were categories.
+	isUntold := n.stored.Type == footer.ByteArray && n.part != nil && n.part.arrow == nil
+	return (isUntold || n.isCategorical()) && !n.hasOrderedCategories()
 }
 
 func (p *pass) hasUnusedEntry(in *input, leaf *node) (bool, error) {

@@ -2,7 +2,6 @@ package parquet
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -33,10 +32,7 @@ func (p *pass) describeNew(in *input) (*columns.Schema, error) {
 		if leaf.Type.V != footer.Int96 || leaf.part.arrow != nil {
 			continue
 		}
-		finer := false
-		err := p.visit(in, leaf, func(v *column.Vector) {
-			finer = finer || slices.ContainsFunc(v.Texts, func(t *column.Text) bool { return len(t.Data) > 0 && binary.LittleEndian.Uint64(t.Data)%1000 != 0 })
-		})
+		finer, _, err := p.int96Needs(in, leaf)
 		if err != nil {
 			return nil, err
 		}

@@ -155,7 +155,12 @@ func (c *mergeCase) mergeInputs() {
 		return
 	}
 	// These inputs are as earlier releases left some outputs.
-	if err := c.scanStrictly(c.T); (err != nil) != (strings.Contains(c.Name(), "unreadable") && c.read("mode") != "put") {
+	err := c.scanStrictly(c.T)
+	// With tiny pages, pyarrow may begin a list's chunk with an empty one, and then cannot read its own file.
+	if err != nil && strings.Contains(c.Name(), "generated") && c.read("mode") != "put" && strings.Contains(err.Error(), "a page with no values") {
+		err = nil
+	}
+	if (err != nil) != (strings.Contains(c.Name(), "unreadable") && c.read("mode") != "put") {
 		c.Errorf("a strict scan of the inputs gave %v", err)
 	}
 	c.merge(c, min(2, len(c.runs)))

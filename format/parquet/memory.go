@@ -168,7 +168,8 @@ func (j *job) planWriters(p *pass, spare int64) (memory int64) {
 // planLargeKeys lets a row group with nested categories go on to the end of a key, where its file can end too.
 // It returns how much of the spare memory that may take.
 func (j *job) planLargeKeys(p *pass, rows, spare int64) (memory int64) {
-	if j.ledger != nil && j.ledger.SplitsKeys() || !slices.ContainsFunc(p.schema.leaves, func(n *node) bool { return n.isCategorical() && n.isNested() }) {
+	p.hasNestedCategories = slices.ContainsFunc(p.schema.leaves, func(n *node) bool { return n.isCategorical() && n.isNested() })
+	if !p.hasNestedCategories || j.ledger != nil && j.ledger.SplitsKeys() {
 		return 0
 	}
 	more := max(min(rows-int64(sizes.groupRows), spare/4/orderedRowBytes), 0)

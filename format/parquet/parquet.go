@@ -152,6 +152,7 @@ func examine(table *tampv1.TableSpec, file io.ReaderAt, size int64, read func(*c
 	var admitted *columns.Schema
 	in, own, err := openNew(context.Background(), file, size)
 	if err == nil {
+		own = in.inUnitsOf(c.table, own)
 		admitted, err = c.table.Admit(own, columns.Stored)
 	}
 	if err == nil {

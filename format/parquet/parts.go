@@ -114,6 +114,10 @@ func (p *part) path() string {
 	return p.parent.path() + "." + p.name
 }
 
+func (p *part) isKey() bool {
+	return p.parent != nil && p.parent.kind == columns.Map && p.name == "key"
+}
+
 func (p *part) untyped() bool { return p.kind == columns.Leaf && p.node.untyped() }
 
 // field describes a part and those below it, as far as the footer can.

@@ -65,10 +65,14 @@ type pass struct {
 	keepReaders bool
 	// keepWriters is set if it also allows a writer for each column.
 	keepWriters bool
-	// rowsWithinKey is set if a file should have only one row group. That may grow to so many rows before it parts equal keys.
-	rowsWithinKey int64
+	// hasNestedCategories is set if a file should have only one row group. Unless rowsWithinKey is 0, that may grow to so
+	// many rows before it parts equal keys.
+	hasNestedCategories bool
+	rowsWithinKey       int64
 	// mends is set if surplus items are dropped, which would change the older kind of digest.
 	mends bool
+	// uncut has visit give small integers as they are stored.
+	uncut bool
 	// deletes is set if any buffer has some.
 	deletes bool
 	// maxItems bounds a batch of one column, unless it is 0.

@@ -97,6 +97,7 @@ func (c *codec) newRowReader(in *input) (*rowReader, error) {
 	r.batchRows = int(min(max(rowBatchBytes/in.bytesPerRow(), 1), rowBatchRows))
 	for i, leaf := range in.leaves {
 		r.leaves[i].hasher, r.leaves[i].cursor = newHasher(leaf), cursor{leaf: leaf, reader: &r.leaves[i].reader}
+		r.leaves[i].reader.Uncut = true // Earlier releases took digests of the stored bits.
 	}
 	for _, top := range slices.SortedFunc(slices.Values(in.root.children), func(a, b *node) int { return cmp.Compare(a.Name, b.Name) }) {
 		r.columns = append(r.columns, columnReader{top.id(), r.leaves[top.firstLeaf().index : top.lastLeaf().index+1]})
@@ -175,6 +176,7 @@ func (r *rowReader) decode() error {
 			return err
 		}
 		leaf.add(r.sums, &leaf.decoded, &r.hashes)
+		leaf.leaf.stored.Cut(leaf.decoded.Numbers)
 	}
 	if r.filter != nil {
 		var tested []column.Vector

@@ -40,8 +40,12 @@ func (c strictCodec) NewReader(file io.ReaderAt, size int64) (format.Reader, err
 	if err := (&pass{ctx: context.Background()}).checkValues(in); err != nil {
 		return nil, fmt.Errorf("%w. Delete those rows, or replace their cell", err)
 	}
+	if err := (&pass{ctx: context.Background()}).checkWidths(in); err != nil && in.isTamps {
+		return nil, fmt.Errorf("%w, so its bounds may hide rows from other readers; %s", err, howToConvert)
+	}
 	for _, check := range []func(*pass, *input) error{
 		(*pass).checkCategories, (*pass).checkFixedLists, (*pass).checkWeights, (*pass).checkPandasTypes, (*pass).checkFilters, (*pass).checkSurplus, (*pass).checkBounds,
+		(*pass).checkCounts, func(_ *pass, in *input) error { return in.checkMapKeys() },
 	} {
 		if err := check(&pass{ctx: context.Background()}, in); err != nil {
 			return nil, fmt.Errorf(`%w. Its rows are whole, and "tamp table merge" rewrites it once its cell has another run`, err)
@@ -52,10 +56,15 @@ func (c strictCodec) NewReader(file io.ReaderAt, size int64) (format.Reader, err
 
 // checkReadable refuses a file that is to be stored as it is, if the Python package could then not read its table.
 func (in *input) checkReadable() error {
-	if err := (&pass{ctx: context.Background()}).checkWeights(in); err != nil {
+	p := &pass{ctx: context.Background()}
+	if err := p.checkWeights(in); err != nil {
 		return fmt.Errorf("%w; write it in smaller row groups", err)
 	}
-	return nil
+	// A scan takes digests of the stored bits, and a merge of the values.
+	if err := p.checkWidths(in); err != nil {
+		return fmt.Errorf("%w; convert it with Upload", err)
+	}
+	return in.checkMapKeys()
 }
 
 // surveyLeaf returns the cost of each chunk.
@@ -193,6 +202,35 @@ func (p *pass) checkFilters(in *input) error {
 			}
 			if err != nil {
 				return err
+			}
+		}
+	}
+	return nil
+}
+
+// checkCounts fails if pyarrow would leave rows out for a page with no values, or for a false count in the footer.
+func (p *pass) checkCounts(in *input) (err error) {
+	defer survive(&err)
+	for group := 0; group < len(in.groups) && !in.isTamps; group++ {
+		for _, leaf := range in.leaves {
+			chunk := in.chunk(group, leaf)
+			items, beforeEmpty, err := column.CountItems(in.data, chunk)
+			switch {
+			case err != nil:
+				return err
+			case beforeEmpty < items && (beforeEmpty == 0 || leaf.maxRepetition == 0): // In a list it reads ahead.
+				return fmt.Errorf("its column %q has a page with no values, at which pyarrow stops reading", leaf.path)
+			case chunk.NumValues < items:
+				return fmt.Errorf("its footer counts too few values of column %q, so pyarrow stops reading early", leaf.path)
+			case chunk.Statistics.NullCount < items || leaf.isNested():
+				continue
+			}
+			hasValues := false
+			if err := p.visit(in.onlyGroup(group), leaf, func(v *column.Vector) { hasValues = hasValues || v.Nulls(&leaf.stored) < v.Len() }); err != nil {
+				return err
+			}
+			if hasValues {
+				return fmt.Errorf("the count of nulls of its column %q hides some rows from other readers", leaf.path)
 			}
 		}
 	}

@@ -204,6 +204,9 @@ func (n *node) describeStorage() column.Leaf {
 	if leaf.Type == footer.FixedLenByteArray {
 		leaf.Width = int(n.TypeLength.V)
 	}
+	if bits, _ := n.kind.Integer(); bits < 32 {
+		leaf.Bits = byte(bits)
+	}
 	switch {
 	case !n.kind.Ordered():
 	case leaf.Type == footer.Float || leaf.Type == footer.Double:

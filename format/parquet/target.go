@@ -18,10 +18,11 @@ import (
 func targetOf(table *columns.Schema, inputs []*input, kept habits) (*schema, error) {
 	metadata := table.Metadata()
 	maps.Copy(metadata, sharedNotes(inputs, inputs[0].declared == nil && !table.IsTied()))
+	maps.DeleteFunc(metadata, func(key, _ string) bool { return namesColumns(key) && !inputs[0].hasJust(table) })
 	if kept.frame != nil {
 		metadata[columns.PandasKey] = kept.frame.Apply(table)
 	}
-	message, err := columns.EncodeArrow(table.Arrow(metadata, kept.rawJSON))
+	message, err := columns.EncodeArrow(table.Arrow(metadata, kept.leaves))
 	if err != nil {
 		return nil, err
 	}
@@ -34,6 +35,7 @@ func targetOf(table *columns.Schema, inputs []*input, kept habits) (*schema, err
 	for _, c := range table.Columns {
 		elements = appendElements(elements, c)
 	}
+	keepOlderAnnotations(elements, table, kept.leaves)
 	s, err := newSchema(elements, entries)
 	if err != nil {
 		return nil, err
@@ -47,6 +49,35 @@ func targetOf(table *columns.Schema, inputs []*input, kept habits) (*schema, err
 		})
 	}
 	return s, nil
+}
+
+// keepOlderAnnotations takes the logical type from each leaf whose inputs have only a converted one.
+func keepOlderAnnotations(elements []element, table *columns.Schema, habits map[string]columns.Habit) {
+	for i := 0; i < len(table.Columns) && len(habits) > 0; i++ {
+		table.Columns[i].Walk(func(path string, f *columns.Field) {
+			if f.Kind != columns.Leaf {
+				return
+			}
+			at := slices.IndexFunc(elements, func(e element) bool { return e.Type.Valid })
+			if habits[path].OlderAnnotation && elements[at].ConvertedType.Valid {
+				elements[at].LogicalType.Value = nil
+			}
+			elements = elements[at+1:]
+		})
+	}
+}
+
+// Writers that go through Avro, Protocol Buffers, Thrift, Pig or Iceberg leave that schema in the footer, and their readers trust it.
+var foreignSchema = regexp.MustCompile(`^(parquet\.)?(avro|proto|thrift)\.|^writer\.model\.name$|\.schema$`)
+
+// namesColumns reports whether an entry of metadata describes a file's columns in a form that Tamp cannot write anew.
+func namesColumns(key string) bool {
+	return !columns.IsReadersKey(key) && foreignSchema.MatchString(key)
+}
+
+// hasJust reports whether a file has the columns of a schema, in that order and of those types.
+func (s *schema) hasJust(table *columns.Schema) bool {
+	return slices.EqualFunc(s.columns, table.Columns, func(own *part, c *columns.Field) bool { return own.name == c.Name && own.field().Text() == c.Text() })
 }
 
 // sharedNotes returns the entries of metadata that are no part of a schema, and that all the inputs have. Any other would

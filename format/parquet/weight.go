@@ -81,7 +81,7 @@ func (n *node) isNested() bool { return n.parent.parent != nil || n.maxRepetitio
 
 // weigh gives a pass that has an output a scale for each heavy leaf of each input.
 func (p *pass) weigh() error {
-	if p.rowsWithinKey > 0 {
+	if p.hasNestedCategories {
 		p.out.oneGroupPerFile, p.out.layout.groupBytes = true, min(int64(p.out.ledger.TargetBytes), maxGroupBytes)
 	}
 	inputs := slices.Concat(p.runs...)
@@ -162,7 +162,7 @@ func (p *pass) visit(in *input, leaf *node, each func(*column.Vector)) error {
 		}
 		defer release()
 	}
-	c := cursor{leaf: leaf, reader: &column.Reader{MaxItems: p.maxItems}}
+	c := cursor{leaf: leaf, reader: &column.Reader{MaxItems: p.maxItems, Uncut: p.uncut}}
 	var v column.Vector
 	step := min(max(batchBytes/in.bytesPerRow(), 1), batchRows)
 	for left := in.rows; left > 0; left -= step {

@@ -36,6 +36,8 @@ func CheckNames(has func(name string) bool) error {
 type admission struct {
 	table *Schema
 	mode  Mode
+	// ofArrow is the rows' isArrow.
+	ofArrow bool
 	// evolved is set by a change that workers of earlier releases would take for damage.
 	evolved bool
 	widened Widening
@@ -57,7 +59,7 @@ func (s *Schema) Admit(rows *Schema, mode Mode) (*Schema, error) {
 			return nil, err
 		}
 	}
-	a := &admission{table: s, mode: mode, evolved: rows.Evolved || rows.HasHabits && mode == Converted || rows.HasOlderLists && mode == Stored}
+	a := &admission{table: s, mode: mode, ofArrow: rows.isArrow, evolved: rows.Evolved || rows.HasHabits && mode == Converted || rows.HasOlderLists && mode == Stored}
 	if mode == Stored {
 		a.widened = rows.Widened
 	}

@@ -30,7 +30,11 @@ func FromArrowMessage(message []byte) (*Schema, error) {
 		}
 		fields = append(fields, f)
 	}
-	return Describe(fields, rows.Metadata().ToMap())
+	described, err := Describe(fields, rows.Metadata().ToMap())
+	if err == nil {
+		described.isArrow = true
+	}
+	return described, err
 }
 
 // storedAs reports whether all of a field is known, which it is not if it has ordered categories and does not say which.
@@ -203,5 +207,9 @@ func (f *Field) normalize(isNested, inExtension bool) {
 	}
 	for _, part := range f.Fields {
 		part.normalize(true, inExtension)
+	}
+	// Some older writers declare keys that may be null, which neither Parquet nor Arrow allows.
+	if f.Kind == Map {
+		f.Fields[0].Nullable = false
 	}
 }

@@ -95,6 +95,9 @@ func (a *admission) joinLeaves(declared, own *Field, path string) (Type, error) 
 		}
 		return wider, nil
 	}
+	if a.mode == Converted && a.gainsAnnotation(declared.Type, own.Type) {
+		return declared.Type, nil
+	}
 	kind, zone := declared.clock()
 	ownKind, ownZone := own.clock()
 	// The zone of an INT96 is a detail.
@@ -113,6 +116,20 @@ func (a *admission) joinLeaves(declared, own *Field, path string) (Type, error) 
 		return Type{}, fmt.Errorf("pandas reads column %q in the zone %q, but the table's in %q", path, own.PandasZone, declared.PandasZone)
 	}
 	return declared.Type, nil
+}
+
+// gainsAnnotation reports whether the table's type is the rows' with an annotation that Arrow lacks. A snapshot shows such a
+// column without it, and its rows must fit when they are written back.
+func (a *admission) gainsAnnotation(declared, own Type) bool {
+	switch declared.Logical {
+	case "ENUM":
+		return own.Logical == "STRING" || a.ofArrow && own == Type{Physical: "BYTE_ARRAY"}
+	case "BSON", "INTERVAL":
+		return a.ofArrow && own == Type{Physical: declared.Physical, Length: declared.Length}
+	case "TIME":
+		return a.ofArrow && own.Logical == "TIME"
+	}
+	return false
 }
 
 // clock returns no kind for a leaf that has no unit of time.

@@ -64,6 +64,10 @@ func (f *Field) settle(metadata map[string]string) (err error) {
 			err = fmt.Errorf("the name or the type of column %q is not UTF-8", path)
 		case part.Kind == Struct && len(part.Fields) == 0:
 			err = fmt.Errorf("column %q has no fields", path)
+		case part.Kind == Map && part.Fields[0].Untyped():
+			err = fmt.Errorf("column %q is a map whose keys have no type; cast it to one whose keys have", path)
+		case !part.Type.holdsItsDigits():
+			err = fmt.Errorf("column %q is %s, a decimal that Parquet does not allow; write it with another library", path, part.Type)
 		case len(byName(part.Fields)) < len(part.Fields):
 			err = fmt.Errorf("column %q has a struct with two fields named %q; rename one", path, repeatedName(part.Fields))
 		case part.Kind == Struct && part.Type.Logical == "VARIANT" && len(part.Fields) > 2:

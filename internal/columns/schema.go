@@ -25,6 +25,8 @@ type Schema struct {
 	HasHabits bool
 	// HasOlderLists is set for a file with a list in a layout that merges no longer write.
 	HasOlderLists bool
+	// isArrow is set for rows that are not yet in a file, and so have only the types that Arrow has.
+	isArrow bool
 	// chosenIDs is Options.FieldIDs.
 	chosenIDs map[string]int32
 }

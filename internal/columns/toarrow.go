@@ -25,25 +25,39 @@ const (
 // Parquet has logical types of its own for these extensions.
 var builtInExtensions = map[string]string{"UUID": "arrow.uuid", "JSON": "arrow.json"}
 
-// Arrow returns the schema as Arrow's readers see it, with that metadata. They get the JSON leaves at rawJSON's paths as
-// polars does from a file that has no Arrow schema.
-func (s *Schema) Arrow(metadata map[string]string, rawJSON map[string]bool) *arrow.Schema {
+// A Habit is a way in which readers see a leaf of some files, and which no table's type has. A merge of such files keeps it.
+type Habit struct {
+	// AsBytes is set for JSON or half floats that no Arrow schema describes. polars reads those as bytes.
+	AsBytes bool
+	// OlderAnnotation is set for times that have only a converted type, which DuckDB reads with no zone.
+	OlderAnnotation bool
+	// Zoneless is set for timestamps that are adjusted to UTC, and that polars reads with no zone.
+	Zoneless bool
+}
+
+// Arrow returns the schema as Arrow's readers see it, with that metadata. habits is by the paths of leaves, and may be nil.
+func (s *Schema) Arrow(metadata map[string]string, habits map[string]Habit) *arrow.Schema {
 	fields := make([]arrow.Field, len(s.Columns))
 	for i, c := range s.Columns {
-		fields[i] = c.arrowField(c.Name, rawJSON)
+		fields[i] = c.arrowField(c.Name, habits)
 	}
 	return arrow.NewSchema(fields, new(arrow.MetadataFrom(metadata)))
 }
 
-func (f *Field) arrowField(path string, rawJSON map[string]bool) arrow.Field {
+func (f *Field) arrowField(path string, habits map[string]Habit) arrow.Field {
 	parts := make([]arrow.Field, len(f.Fields))
 	for i, part := range f.Fields {
-		parts[i] = part.arrowField(path+"."+part.Name, rawJSON)
+		parts[i] = part.arrowField(path+"."+part.Name, habits)
 	}
 	field, metadata := arrow.Field{Name: f.Name, Nullable: f.Nullable, Type: f.arrowType(parts)}, map[string]string{}
-	if rawJSON[path] {
+	switch habit, name := habits[path], builtInExtensions[f.Type.Logical]; {
+	case habit.AsBytes && f.Type.Logical == "JSON":
 		field.Type = arrow.BinaryTypes.Binary
-	} else if name := builtInExtensions[f.Type.Logical]; name != "" && !f.Dictionary {
+	case habit.AsBytes && f.Type.Logical == "FLOAT16":
+		field.Type = &arrow.FixedSizeBinaryType{ByteWidth: int(f.Type.Length)}
+	case habit.Zoneless:
+		field.Type = &arrow.TimestampType{Unit: f.Unit()}
+	case name != "" && !f.Dictionary:
 		metadata[ipc.ExtensionTypeKeyName], metadata[ipc.ExtensionMetadataKeyName] = name, ""
 	}
 	for key, value := range f.Metadata {
@@ -64,7 +78,6 @@ func (f *Field) arrowType(parts []arrow.Field) arrow.DataType {
 	case f.Kind == Struct:
 		return arrow.StructOf(parts...)
 	case f.Kind == Map:
-		parts[0].Nullable = false // Some older writers have nullable keys, which Arrow does not.
 		return arrow.MapOfFields(parts[0], parts[1])
 	case f.Kind == List && f.Size > 0:
 		return arrow.FixedSizeListOfField(f.Size, parts[0])

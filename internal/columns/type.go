@@ -82,6 +82,13 @@ func (t Type) Decimal() (precision, scale int32) {
 	return int32(p), int32(s)
 }
 
+// holdsItsDigits is false for a decimal whose scale is not within its precision, or whose precision is more than its storage has.
+func (t Type) holdsItsDigits() bool {
+	precision, scale := t.Decimal()
+	stored := decimalType(precision, scale, t)
+	return precision <= 0 || 0 <= scale && scale <= precision && stored.Physical == t.Physical && stored.Length == t.Length
+}
+
 // decimalType stores a decimal as like does, if that can hold it, and otherwise in the next larger way.
 func decimalType(precision, scale int32, like Type) Type {
 	t := Type{Physical: like.Physical, Logical: "DECIMAL", Arguments: fmt.Sprintf("%d,%d", precision, scale)}

@@ -142,7 +142,10 @@ func (p *parser) field(name string, depth int) (_ *Field, wasRepeated bool) {
 		p.parts(f, depth+2)
 	case "MAP":
 		f.Kind = Map
-		p.parts(f, depth+2)
+		// Earlier releases let a file declare keys that may be null.
+		if p.parts(f, depth+2); !p.failed {
+			f.Fields[0].Nullable = false
+		}
 	case "STRUCT":
 		if f.Kind = Struct; p.skip("/") {
 			f.Type.Logical = p.word()

@@ -160,10 +160,17 @@ def schema_of(columns: Mapping[str, str], int96: pa.DataType = _INT96_TIMES) -> 
     return pa.schema(_Parser(text, int96).field(name) for name, text in columns.items())
 
 
+def annotations_of(text: str) -> list[str]:
+    """Returns that of each leaf of a type text, with its arguments, or "" if it has none."""
+    (parser := _Parser(text, _INT96_TIMES)).field("")
+    return parser.annotations
+
+
 class _Parser:
     def __init__(self, text: str, int96: pa.DataType) -> None:
         self._text, self._int96 = text, int96
         self._at = 0
+        self.annotations: list[str] = []
 
     def _take(self, pattern: str) -> re.Match[str] | None:
         if match := re.compile(pattern).match(self._text, self._at):
@@ -185,7 +192,7 @@ class _Parser:
         if match := self._take(r"LIST(?:\((\d+)\))?<"):
             kind = pa.list_(self.field("item"), int(match[1] or -1))
         elif self._take("MAP<"):
-            key = self.field("key")
+            key = self.field("key").with_nullable(False)  # Earlier releases let a file declare it otherwise.
             self._need(", ")
             kind = pa.map_(key, self.field("value"))
         elif match := self._take(r"STRUCT(?:/([^<]*))?<"):
@@ -202,6 +209,7 @@ class _Parser:
     def _leaf(self) -> pa.DataType:
         leaf = self._need(r"(BOOLEAN|INT(?:32|64|96)|FLOAT|DOUBLE|BYTE_ARRAY|FIXED\((\d+)\))(?:/(\w+)(?:\((.*?)\))?)?")
         physical, length, annotation, arguments = leaf.groups("")
+        self.annotations.append(leaf[0].partition("/")[2])
         first, _, second = arguments.partition(",")
         match annotation:
             case "DECIMAL":

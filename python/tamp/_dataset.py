@@ -91,7 +91,7 @@ def files_dataset(
             return [whole]
         if compared == stored:
             return narrowed(whole, options.sort_by[0], keys, stored)
-        bounds = parquet.make_fragment(pa.py_buffer(mended_footer(whole.metadata, types=True, bounds=False)))
+        bounds = parquet.make_fragment(pa.py_buffer(mended_footer(whole.metadata, types=True)))
         return [whole.subset(row_group_ids=[group.id]) for group in bounds.subset(keys, compared).row_groups]
 
     cells = list(cells)

@@ -45,7 +45,7 @@ def has_wide_deltas(footer: pq.FileMetaData, source: pa.NativeFile) -> bool:
 
 def plain_copy(footer: pq.FileMetaData, source: pa.NativeFile, parquet: ds.ParquetFileFormat) -> ds.ParquetFileFragment:
     """Returns the same rows from a local file, which has no bounds."""
-    untyped = mended_footer(footer, types=True, bounds=False)
+    untyped = mended_footer(footer, types=True)
 
     def opened(group: int, leaves: list[int], kind: int) -> pq.ParquetFile:
         metadata = _thrift.Reader(untyped).struct()

@@ -1,15 +1,13 @@
 """Hides from pyarrow what a file's footer says, where that would make it fail or lose rows."""
 
 import tempfile
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping
 
 import pyarrow as pa
-import pyarrow.compute as pc
-import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 
 from . import _seal, _thrift
-from ._columns import holds, is_unusual_json, is_view, parts_of, plain, stores
+from ._columns import holds, is_unusual_json, is_view, plain, stores
 
 # The numbers of fields in parquet.thrift.
 _FILE_GROUPS, _FILE_ENTRIES, _ENTRY_KEY, _GROUP_CHUNKS, _CHUNK_METADATA, _STATISTICS = 4, 5, 1, 1, 3, 12
@@ -51,40 +49,9 @@ def _count_leaves(kind: pa.DataType) -> int:
     return sum(_count_leaves(kind.field(i).type) for i in range(kind.num_fields)) or 1
 
 
-def may_hide_nan(footer: pq.FileMetaData) -> list[str]:
-    """Returns the columns with bounds of floats, from which writers other than Tamp's leave NaN out."""
-    if footer.created_by.startswith("tamp "):
-        return []
-    return [
-        field.name
-        for field, chunks in _columns(footer)
-        if stores(field.type, pa.types.is_floating) and any(c.statistics and c.statistics.has_min_max for c in chunks)
-    ]
-
-
-def doubtful_leaves(footer: pq.FileMetaData) -> set[int]:
-    """Returns those whose bounds some writers take in another order than their type's."""
-    if footer.created_by.startswith(("tamp ", "parquet-cpp-arrow ")):
-        return set()
-
-    def is_doubtful(column: pq.ColumnSchema) -> bool:
-        is_bytes = column.physical_type.endswith("BYTE_ARRAY")
-        return bool(
-            column.converted_type in ("UINT_32", "UINT_64") or (column.converted_type == "DECIMAL" and is_bytes)
-        )
-
-    # It takes the first and last of any categories.
-    doubts_all = footer.created_by.startswith("fastparquet")
-    return {leaf for leaf in range(footer.num_columns) if doubts_all or is_doubtful(footer.schema.column(leaf))}
-
-
-def has_nan(file: ds.ParquetFileFragment, columns: Sequence[str]) -> bool:
-    for batch in file.to_batches(columns={name: ds.field(name) for name in columns}):
-        for column, values in zip(batch.schema, batch.columns, strict=True):
-            for field, (part,) in parts_of(column, [values]):
-                if pa.types.is_floating(plain(field.type)) and pc.any(part.cast(pa.float64()).is_nan()).as_py():
-                    return True
-    return False
+def has_true_statistics(footer: pq.FileMetaData, is_sealed: bool) -> bool:
+    """Only Tamp's own are believed. Other writers leave NaN out of bounds, take them in another order, or miscount nulls."""
+    return is_sealed or bool(footer.created_by.startswith("tamp "))
 
 
 def rows_in(footer: pq.FileMetaData) -> int:
@@ -92,23 +59,30 @@ def rows_in(footer: pq.FileMetaData) -> int:
     return sum(footer.row_group(group).num_rows for group in range(footer.num_row_groups))
 
 
-def mended_footer(footer: pq.FileMetaData, *, types: bool, bounds: bool, rows: int | None = None) -> bytes:
-    """Returns the end of a file, with a footer that lacks the Arrow types, or the bounds of floats, and any that are doubtful."""
+def mended_footer(
+    footer: pq.FileMetaData,
+    *,
+    types: bool,
+    statistics: bool = False,
+    rows: int | None = None,
+    counts: Mapping[tuple[int, int], int] | None = None,
+) -> bytes:
+    """Returns the end of a file, with a footer that lacks the Arrow types, or the statistics and page indexes.
+
+    counts has other counts of values for some chunks, by row group and leaf.
+    """
     metadata = _thrift.of_footer(footer)
     metadata[_FILE_ROWS] = _thrift.I64, rows_in(footer) if rows is None else rows
     if types and _FILE_ENTRIES in metadata:
         entries = metadata[_FILE_ENTRIES][1][1]
         entries[:] = [entry for entry in entries if entry[_ENTRY_KEY][1] != b"ARROW:schema"]
-    unbounded = doubtful_leaves(footer)
-    for leaf in range(footer.num_columns if bounds else 0):
-        stored = footer.schema.column(leaf)
-        if stored.physical_type in ("FLOAT", "DOUBLE") or stored.logical_type.type == "FLOAT16":
-            unbounded.add(leaf)
-    for group in metadata[_FILE_GROUPS][1][1]:
-        for chunk in map(group[_GROUP_CHUNKS][1][1].__getitem__, unbounded):
-            chunk[_CHUNK_METADATA][1].pop(_STATISTICS, None)
-            chunk.pop(_COLUMN_INDEX, None)
-            chunk.pop(_COLUMN_INDEX + 1, None)
+    groups = metadata[_FILE_GROUPS][1][1]
+    for chunk in (chunk for group in groups for chunk in group[_GROUP_CHUNKS][1][1]) if statistics else ():
+        chunk[_CHUNK_METADATA][1].pop(_STATISTICS, None)
+        chunk.pop(_COLUMN_INDEX, None)
+        chunk.pop(_COLUMN_INDEX + 1, None)
+    for (group, leaf), count in (counts or {}).items():
+        groups[group][_GROUP_CHUNKS][1][1][leaf][_CHUNK_METADATA][1][_VALUES] = _thrift.I64, count
     return _thrift.as_footer(metadata)
 
 

@@ -19,6 +19,7 @@ from ._checked import Checked, Ticket
 from ._errors import Error
 from ._forks import Refusal, is_refused, note_use
 from ._known import Known
+from ._pages import Pages
 from ._ranges import opened, read_range
 from ._recorded import Recorded, of_crc32c, records_of
 from ._relay import is_native, relayed, source_of
@@ -79,44 +80,40 @@ class Opener:
         footer = _footer_of(file, checked.ending) if checked.ending else footer
         return checked if ticket.rows is None else _with_total(checked, footer, ticket.rows)
 
-    def _checked(self, file: File) -> tuple[Checked, pq.FileMetaData, bytes, bool]:
-        """Also returns the footer, the last bytes that were checked, and whether the file has a seal."""
+    def _checked(self, file: File) -> tuple[Checked, pq.FileMetaData, bytes, Pages | None]:
+        """Also returns the footer, the last bytes that were checked, and the pages unless the file has a seal."""
         with opened(self.filesystem, file.path) as stored:
-            tail, is_sealed, known = self._check(file, stored)
+            tail, pages, known = self._check(file, stored)
         footer, length = _footer_of(file, tail), _seal.footer_bytes(tail)
         ticket = Ticket(file.path, file.bytes, file.checksum, google_crc32c.value(tail[-length:]))
         checked = Checked(ticket, known, file.bytes)
-        if _mending.doubtful_leaves(footer):
+        if not _mending.has_true_statistics(footer, pages is None):
             checked.stored = file.bytes - length
-            checked.ending = _mending.mended_footer(footer, types=False, bounds=False)
-        return checked, footer, tail, is_sealed
+            checked.ending = _mending.mended_footer(footer, types=False, statistics=True)
+        return checked, footer, tail, pages
 
     def open(self, file: File, parquet: ds.ParquetFileFormat, *, keep: bool = False) -> ds.ParquetFileFragment:
         """With keep, a file that its check has fetched whole stays in memory, and is not fetched again."""
-        checked, footer, tail, is_sealed = self._checked(file)
+        checked, footer, tail, pages = self._checked(file)
         footer_at = file.bytes - _seal.footer_bytes(tail)
         if (rows := _mending.rows_in(footer)) != file.rows:
             raise _damaged(file, f"it has {rows} rows, not {file.rows}")
+        _check_schema(file, footer)
         if keep and len(tail) == file.bytes:
             fragment = parquet.make_fragment(_in_arrows_memory(tail[: checked.stored] + checked.ending))
         else:
             fragment = fragment_of(self, checked, parquet)
         with fragment.open() as source:
-
-            def copy(*, types: bool, bounds: bool) -> ds.ParquetFileFragment:
-                pages = _pieces(file, source, footer_at)
-                end = _mending.mended_footer(footer, types=types, bounds=bounds)
-                return parquet.make_fragment(_mending.local_copy(itertools.chain(pages, [end])))
-
-            if not is_sealed and _deltas.has_wide_deltas(footer, source):
+            if pages and _deltas.has_wide_deltas(footer, source):
                 return _deltas.plain_copy(footer, source, parquet)
-            floats = [] if is_sealed else _mending.may_hide_nan(footer)
-            if _mending.has_unreadable_types(footer, is_sealed):
-                return copy(types=True, bounds=bool(floats))
-            if footer.num_rows != rows:
-                return copy(types=False, bounds=bool(floats))
-            fragment.ensure_complete_metadata()
-            return copy(types=False, bounds=True) if floats and _mending.has_nan(fragment, floats) else fragment
+            types = _mending.has_unreadable_types(footer, pages is None)
+            if types or footer.num_rows != rows or (pages and pages.mislead):
+                body, counts = _pieces(file, source, footer_at), pages.undercounted if pages else None
+                end = _mending.mended_footer(footer, types=types, statistics=bool(checked.ending), counts=counts)
+                body = pages.without_empty(body) if pages else body
+                return parquet.make_fragment(_mending.local_copy(itertools.chain(body, [end])))
+        fragment.ensure_complete_metadata()
+        return fragment
 
     def footer(self, file: File) -> pq.FileMetaData:
         """Guards against a cut answer, but compares nothing with a checksum."""
@@ -126,8 +123,8 @@ class Opener:
                 end = _read(file, source, file.bytes - length, length)
         return _footer_of(file, end)
 
-    def _check(self, file: File, source: pa.NativeFile) -> tuple[bytes, bool, Known]:
-        """Returns a file's last bytes, with its footer, whether it has a seal, and what later reads must agree with."""
+    def _check(self, file: File, source: pa.NativeFile) -> tuple[bytes, Pages | None, Known]:
+        """Returns a file's last bytes, with its footer, its pages unless it has a seal, and what later reads must agree with."""
 
         def since(start: int, held: bytes = b"") -> bytes:
             missing = file.bytes - len(held) - start
@@ -139,6 +136,7 @@ class Opener:
             raise _damaged(file, "it does not end with a footer")
         end = since(min(seal_at, file.bytes - len(end)), end)
         start, headers = _seal.start_of_sealed(end), None
+        pages = Pages(end) if start is None else None
         declared = None if file.checksum is None else of_crc32c(file.checksum)
         if start is not None and (len(end) < file.bytes or not declared):
             if start > seal_at or not _seal.is_whole(tail := since(start, end)):
@@ -147,11 +145,11 @@ class Opener:
         else:
             # The end that is held is the one that is summed.
             pieces = itertools.chain(_pieces(file, source, file.bytes - len(end)), [end])
-            if recorded := declared or (self._records and self._records.of(file.path, file.bytes)):
-                return end, start is not None, _summed(file, pieces, recorded)
+            recorded = declared or (self._records.of(file.path, file.bytes) if self._records else None)
+            return end, pages, _summed(file, pages.counting(pieces) if pages else pieces, recorded)
         known = Known(file.bytes - len(end), headers)
         known.add(end)
-        return end, start is not None, known
+        return end, None, known
 
 
 def _in_arrows_memory(data: bytes) -> pa.Buffer:
@@ -161,12 +159,13 @@ def _in_arrows_memory(data: bytes) -> pa.Buffer:
     return buffer
 
 
-def _summed(file: File, pieces: Iterable[bytes], recorded: Recorded) -> Known:
+def _summed(file: File, pieces: Iterable[bytes], recorded: Recorded | None) -> Known:
     known = Known(0)
     for piece in pieces:
         known.add(piece)
-        recorded.add(piece)
-    if not recorded.agrees():
+        if recorded:
+            recorded.add(piece)
+    if recorded and not recorded.agrees():
         raise _damaged(file, "its bytes differ from its checksum")
     return known
 
@@ -208,7 +207,17 @@ def _with_total(file: Checked, footer: pq.FileMetaData, rows: int) -> Checked:
 
 
 def _footer_with_total(footer: pq.FileMetaData, rows: int) -> bytes:
-    return _mending.mended_footer(footer, types=False, bounds=False, rows=rows)
+    return _mending.mended_footer(footer, types=False, rows=rows)
+
+
+def _check_schema(file: File, footer: pq.FileMetaData) -> None:
+    try:
+        footer.schema.to_arrow_schema()
+    except pa.ArrowException as error:
+        raise Error(
+            f"pyarrow cannot open {file.path}: {error}. A merge mends a map whose keys are not declared as required: "
+            'append a row to the file\'s cell if that has only one run, and run "tamp table merge"'
+        ) from error
 
 
 def _damaged(file: File, cause: str) -> Error:

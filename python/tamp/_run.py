@@ -10,6 +10,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
+from ._annotations import Annotations
 from ._bounds import float_form, mark_of_conversion, packed_bounds, unscaled
 from ._columns import TEXTS, Columns, is_unusual_json, is_view, parts_of, retyped, schema_of, stores
 from ._converting import LARGE_BYTES, cast, check_values, converted
@@ -100,6 +101,7 @@ class SortedRows:
         has_int96 = any("INT96" in options.columns[field.name] for field in typed)
         is_mixed = has_int96 and not fit.settings["use_deprecated_int96_timestamps"]
         self._mixed = Mixed(self._schema, options.columns) if is_mixed else None
+        self._annotations = Annotations(self._schema, options.columns)
         bounded = {name: options.columns[name] for name in fit.bounded}
         self._bounded = schema_of({name: text for name, text in bounded.items() if not text.startswith("INT96")})
 
@@ -121,6 +123,7 @@ class SortedRows:
         columns = list(map(without_unused_categories, converted(self._rows[start:end], self._schema).columns))
         for name, column in zip(self._schema.names, columns, strict=True):
             check_values(name, column)
+            self._annotations.check(name, column)
         rows = pa.Table.from_arrays(columns, schema=self._schema)
         return cast(rows, self._mixed.schema) if self._mixed else rows
 
@@ -156,6 +159,7 @@ class SortedRows:
                     if block_bytes:
                         step = max(1, min(most, (end - start) * block_bytes // sink.tell()))
             data = self._mixed.relabelled(sink.getvalue()) if self._mixed else sink.getvalue()
+            data = self._annotations.given(data)
             data = without_misleading_statistics(data) if self._is_published else data
             # The writer's own way to give the footer would hide the error of a failed write behind another.
             footer = pq.read_metadata(pa.BufferReader(data))

@@ -89,6 +89,7 @@ def test_a_large_file_takes_one_write(size: int, monkeypatch: pytest.MonkeyPatch
 @pytest.mark.parametrize("checksums", ["when_required", "when_supported"])
 def test_no_key_is_written_again_when_a_used_connection_closes(checksums: str, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setenv("AWS_REQUEST_CHECKSUM_CALCULATION", checksums)
+    monkeypatch.setattr(Gateway, "handle_expect_100", lambda _: True)  # libcurl repeats only if it has heard nothing.
     with bucket(monkeypatch, 1, lambda _, number: None if number % 3 == 2 else 200) as (place, writes):
         for number, store in enumerate(stores(place)):
             for name in "ab":

@@ -25,6 +25,8 @@ type Leaf struct {
 	Width                        int
 	MaxDefinition, MaxRepetition byte
 	Order                        Order
+	// Bits is 8 or 16 for an integer that is narrower than the 32 bits which store it, and otherwise 0.
+	Bits byte
 }
 
 // Order is how a column's values compare.
@@ -49,6 +51,23 @@ func (l *Leaf) Float(number uint64) float64 {
 		return float64(math.Float32frombits(uint32(number)))
 	}
 	return math.Float64frombits(number)
+}
+
+// Cut keeps only the low Bits of each number, as pyarrow, DuckDB and polars do. Java has no unsigned bytes, so its writers
+// may store the UINT8 200 as -56. It reports whether any number changed.
+func (l *Leaf) Cut(numbers []uint64) (changed bool) {
+	if l.Bits == 0 {
+		return false
+	}
+	shift, differences := 64-uint(l.Bits), uint64(0)
+	for i, stored := range numbers {
+		cut := stored << shift >> shift
+		if l.Order == Signed {
+			cut = uint64(int64(stored<<shift) >> shift)
+		}
+		numbers[i], differences = cut, differences|(cut^stored)
+	}
+	return differences != 0
 }
 
 // A Vector holds whole rows of one leaf, as items. A row has one item, or in a list one for each element.

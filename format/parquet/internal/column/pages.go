@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"math"
 	"math/bits"
 	"sync"
 
@@ -205,6 +206,41 @@ func (p *pageSource) readBody(buffer *[]byte) ([]byte, error) {
 		return page, nil
 	}
 	return page, decompress(p.codec, page[levels:], stored[levels:])
+}
+
+// CheckReadable goes by the footer. It fails if a [Reader] lacks the chunk's compression, or an encoding of its values.
+// A footer does not tell whether levels are bit-packed, since some writers list that encoding for levels that they leave out.
+func CheckReadable(chunk *footer.ColumnMetaData) error {
+	switch chunk.Codec {
+	case footer.Uncompressed, footer.Snappy, footer.Gzip, footer.Brotli, footer.Zstd, footer.Lz4Raw:
+	default:
+		return fmt.Errorf("it is compressed with %v: %w", chunk.Codec, errors.ErrUnsupported)
+	}
+	for _, encoding := range chunk.Encoding {
+		if encoding < footer.Plain || encoding > footer.ByteStreamSplit {
+			return fmt.Errorf("it has the encoding number %d: %w", int(encoding), errors.ErrUnsupported)
+		}
+	}
+	return nil
+}
+
+// CountItems reads a chunk's page headers. It returns the items of all its data pages, and those before the first that has none.
+func CountItems(file io.ReaderAt, chunk *footer.ColumnMetaData) (items, beforeEmpty int64, _ error) {
+	var pages pageSource
+	beforeEmpty = math.MaxInt64
+	for pages.open(file, chunk); pages.more(); {
+		if err := pages.readHeader(); err != nil {
+			return 0, 0, err
+		}
+		switch n, _ := pages.values(); {
+		case pages.header.Type != footer.DataPage && pages.header.Type != footer.DataPageV2:
+		case n == 0:
+			beforeEmpty = min(beforeEmpty, items)
+		default:
+			items += int64(n)
+		}
+	}
+	return items, min(beforeEmpty, items), nil
 }
 
 // VisitHeaders gives the offset and the bytes of each page's header. They last for the call.

@@ -21,6 +21,8 @@ type Reader struct {
 	Pages      []StoredPage
 	// Sparse is set, before a chunk is opened, if that will be read by ReadPresent and not by Read.
 	Sparse bool
+	// Uncut is set to get small integers as they are stored. Otherwise the reader applies [Leaf.Cut].
+	Uncut bool
 
 	leaf  *Leaf
 	pages pageSource
@@ -272,6 +274,9 @@ func (r *Reader) readValues(v *Vector, definitions []byte, n int) error {
 	}
 	slots := Extend(&v.Numbers, n)
 	err := r.values.readNumbers(slots[n-present:])
+	if !r.Uncut {
+		r.leaf.Cut(slots[n-present:])
+	}
 	spread(slots, present, definitions, r.leaf.MaxDefinition, 0)
 	return err
 }
