@@ -19,6 +19,8 @@ var (
 	ErrUnordered = errors.New("nothing says which file is newer")
 	// ErrMayHideRows means that a folder's file may share keys with one that the table has. See Folder.NewestByName.
 	ErrMayHideRows = errors.New("the files may hide newer rows")
+	// ErrMayBeOverwritten means that a folder's new file may have the rows of one that was imported, and is gone. See Folder.OriginalsDeleted.
+	ErrMayBeOverwritten = errors.New("the files may have rows that were imported before")
 	// ErrPathColumns means that a manifest would leave out columns that a file has only in its path. See ImportOptions.IgnorePathColumns.
 	ErrPathColumns = errors.New("the columns of a path would be lost")
 	// ErrOtherImport means that the table has an unfinished import of another manifest. Repeat that one, undo it,

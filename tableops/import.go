@@ -36,6 +36,9 @@ type ImportReport struct {
 	// Copies counts those of Files that are copies, made to sort their rows or to add the columns of their paths. They are in CopiesFolder.
 	Copies       int
 	CopiesFolder string
+	// GoneOriginals were imported as copies, and have since left a folder that has new files. They share no key with those,
+	// and the table keeps their rows.
+	GoneOriginals []string
 	// Tables are in the manifest's order.
 	Tables []ImportedTable
 }
@@ -66,7 +69,7 @@ func (c Cluster) Import(ctx context.Context, o ImportOptions) (ImportReport, err
 	all, fresh := countFiles(tables)
 	report := ImportReport{Files: fresh, FilesBefore: all - fresh}
 	if t := tables[0]; t.copies != nil {
-		report.Copies, report.CopiesFolder = len(t.copies.among(t)), t.copies.folder
+		report.Copies, report.CopiesFolder, report.GoneOriginals = len(t.copies.among(t)), t.copies.folder, t.goneOriginals
 	}
 	if !o.DryRun {
 		if err := tables[0].copies.write(ctx, conn, tables[0], o.Progress); err != nil {
@@ -114,14 +117,17 @@ func (o ImportOptions) plan(ctx context.Context, conn *connection) (_ []*importi
 	all, _ := countFiles(tables)
 	done, givesUp := o.Progress.counter(StepCheck, all), onlySpecs(tables)
 	err = eachTable(ctx, tables, func(ctx context.Context, t *importing) error {
-		t.givesUp = givesUp
+		// Whoever edits a folder's manifest has chosen its order.
+		t.givesUp, t.unordered = givesUp, t.Folder && (!o.Edited || inspected != nil)
 		return t.judge(ctx, conn, done)
 	})
 	for _, t := range tables {
-		// Whoever edits a folder's manifest has chosen its order.
-		if t.unordered = t.Folder && (!o.Edited || inspected != nil); err == nil {
+		if err == nil {
 			err = t.checkNewest(ctx, conn)
 		}
+	}
+	if err == nil && inspected != nil && !o.Folder.OriginalsDeleted {
+		tables[0].goneOriginals, err = copied.checkOverwrites(ctx, conn, tables[0])
 	}
 	if err == nil && inspected != nil {
 		tables[0].spec, tables[0].copies = inspected, copied

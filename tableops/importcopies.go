@@ -26,8 +26,8 @@ import (
 // every merge takes a listed file as it is. So the table does not list that file, but a copy which has the column.
 // In the same way, it lists a sorted copy of a file whose rows are in another order.
 //
-// A copy is checked before it is written, so a dry run or a refusal writes nothing. The same original gives the same copy,
-// which the manifest has under the same path, so a repeated import knows it as it knows any other file.
+// A copy is checked before it is written, so a dry run or a refusal writes nothing. The manifest has each copy under a path
+// that follows from its original's, so a repeated import knows it as it knows any other file. See also importagain.go.
 //
 // That path is never written, since the write of an interrupted import could arrive late and destroy the object. Each try
 // has a folder of its own, which the cluster leaves out when it compares paths. An empty object beside a copy says that
@@ -53,6 +53,8 @@ type copies struct {
 	sorting  *semaphore.Weighted
 	// written has the path of each copy that is in the store, by its path in the manifest.
 	written sync.Map
+	// earlier has those that were in the store before this import.
+	earlier earlierCopies
 }
 
 type original struct {
@@ -63,6 +65,11 @@ type original struct {
 
 func copiesFolder(conn *connection, table uint64) string {
 	return rules.ImportCopies(conn.Node.GetSettings().GetRoot(), wire.TableID(table))
+}
+
+// originalOf returns the path of a copy's original, and any other path as it is. folder has the table's copies.
+func originalOf(folder, path string) string {
+	return strings.TrimPrefix(rules.WithoutTry(folder, path), folder)
 }
 
 // findCopies reads the footers of those objects that have columns in their paths.
@@ -193,13 +200,24 @@ func refuseOtherForm(ctx context.Context, conn *connection, table *tampv1.Table,
 	if same, other, err := isImported(ctx, conn, table, run); err != nil || same || other {
 		return err
 	}
-	run = proto.CloneOf(run)
-	run.Files[0].Path = otherPath
-	same, other, err := isImported(ctx, conn, table, run)
-	if same || other {
+	return refuseCounterpart(ctx, conn, table, run, otherPath)
+}
+
+// refuseCounterpart is refuseOtherForm for a run that is known to be new.
+func refuseCounterpart(ctx context.Context, conn *connection, table *tampv1.Table, run *tampv1.Run, otherPath string) error {
+	imported, err := isPathImported(ctx, conn, table, run, otherPath)
+	if imported {
 		return fmt.Errorf("its rows were already imported as %q, and to import both a file and its copy would double them: import the folder into a new table", otherPath)
 	}
 	return err
+}
+
+// isPathImported reports whether a path is imported, with any details. like is any sound run of one file.
+func isPathImported(ctx context.Context, conn *connection, table *tampv1.Table, like *tampv1.Run, path string) (bool, error) {
+	like = proto.CloneOf(like)
+	like.Files[0].Path = path
+	same, other, err := isImported(ctx, conn, table, like)
+	return same || other, err
 }
 
 // write stores the copies that a table has yet to import. The receiver may be nil.

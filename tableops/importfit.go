@@ -8,6 +8,7 @@ import (
 	"sort"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/manifest"
 	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -50,7 +51,9 @@ func (t *importing) checkGoesOn(ctx context.Context, conn *connection) error {
 	if last == nil {
 		return t.checkSequencesGoOn(ctx, conn)
 	}
-	isLast := func(f *tampv1.File) bool { return f.Path == last.Files[0].Path }
+	isLast := func(f *tampv1.File) bool {
+		return f.Path == rules.WithoutTry(copiesFolder(conn, t.id), last.Files[0].Path) || f.Path == last.Files[0].Path
+	}
 	if !slices.ContainsFunc(t.Runs, func(run manifest.Run) bool { return slices.ContainsFunc(run.Decode().Files, isLast) }) {
 		return t.otherManifest(fmt.Sprintf("names %q", last.Files[0].Path))
 	}
@@ -103,18 +106,19 @@ func (t *importing) checkNewest(ctx context.Context, conn *connection) error {
 	if !t.unordered || t.id == 0 || len(t.fresh) == 0 || t.spec.MergeRule == tampv1.MergeRule_MERGE_RULE_APPEND_ONLY {
 		return nil
 	}
+	nameOf := func(f *tampv1.File) string { return originalOf(copiesFolder(conn, t.id), f.Path) }
 	firstName, rivals := map[catalog.Cell]string{}, map[catalog.Cell][]*tampv1.File{}
 	begin := func(listed *tampv1.Table) {
 		t.joining = listed.GetJoining() // More windows may have been joined since the table was found.
 		for _, encoded := range slices.Backward(t.fresh) {
 			run := encoded.Decode()
-			firstName[t.cellOf(run)] = run.Files[0].Path
+			firstName[t.cellOf(run)] = nameOf(run.Files[0])
 		}
 	}
 	err := eachLiveRunOf(ctx, conn, t.Name, begin, func(run *tampv1.Run) error {
 		cell := t.cellOf(run)
 		for _, file := range run.Files {
-			if !t.NewestByName || conn.isOwn(file) || compareNames(file.Path, firstName[cell]) > 0 {
+			if !t.NewestByName || conn.isOwn(file) || compareNames(nameOf(file), firstName[cell]) > 0 {
 				rivals[cell] = append(rivals[cell], file)
 			}
 		}
@@ -139,8 +143,15 @@ func (t *importing) checkNewest(ctx context.Context, conn *connection) error {
 		run := encoded.Decode()
 		file, files, reach := run.Files[0], rivals[t.cellOf(run)], furthest[t.cellOf(run)]
 		n := sort.Search(len(files), func(i int) bool { return bytes.Compare(files[i].MinKey, file.MaxKey) > 0 })
-		if n > 0 && bytes.Compare(reach[n-1].MaxKey, file.MinKey) >= 0 {
-			return markf(ErrMayHideRows, "%q may share keys with %q, which the table already has, and would count as newer", file.Path, reach[n-1].Path)
+		if n == 0 || bytes.Compare(reach[n-1].MaxKey, file.MinKey) < 0 {
+			continue
+		}
+		// The rivals are named after the cell's first new file, but may be named before this one.
+		for _, rival := range slices.Backward(files[:n]) {
+			isOlder := t.NewestByName && !conn.isOwn(rival) && compareNames(nameOf(rival), nameOf(file)) < 0
+			if !isOlder && bytes.Compare(rival.MaxKey, file.MinKey) >= 0 {
+				return markf(ErrMayHideRows, "%q may share keys with %q, which the table already has, and would count as newer", nameOf(file), nameOf(rival))
+			}
 		}
 	}
 	return nil

@@ -34,6 +34,9 @@ type Folder struct {
 	// IgnorePathColumns imports Parquet files as they are. Otherwise a folder named name=value anywhere in a file's path gives
 	// its rows a column, as in Hive, and the table gets a copy of the file that has it.
 	IgnorePathColumns bool
+	// OriginalsDeleted says that the originals of earlier copies have left the folder because they were deleted, and not overwritten
+	// by its new files. Without it, an import fails with [ErrMayBeOverwritten] if those may share keys.
+	OriginalsDeleted bool
 
 	refusesCopies bool
 }
@@ -81,7 +84,11 @@ func (f Folder) writeManifest(ctx context.Context, conn *connection, to io.Write
 	for _, run := range runs {
 		_ = w.Run(f.Table, run)
 	}
-	return r.inspector.widened(), r.copies, w.Finish()
+	spec := r.inspector.widened()
+	if r.copies != nil {
+		spec, err = r.copies.columns.NoteGuesses(spec)
+	}
+	return spec, r.copies, cmp.Or(err, w.Finish())
 }
 
 // A folderReader makes a run of each file in a folder.
@@ -107,6 +114,11 @@ func (r *folderReader) readRuns(ctx context.Context, progress ProgressFunc) ([]*
 		withColumns := slices.DeleteFunc(slices.Clone(objects), func(o s3store.Entry) bool { return r.IgnorePathColumns || o.Bytes == 0 })
 		if r.copies, err = findCopies(ctx, r.inspector, copiesFolder(r.conn, r.table.Id), withColumns); err != nil {
 			return nil, err
+		}
+		if r.table.Version > 0 {
+			if r.copies.earlier, err = findEarlierCopies(ctx, r.store, r.copies.folder, r.folder(), objects); err != nil {
+				return nil, err
+			}
 		}
 	}
 	runs, done := make([]*tampv1.Run, len(objects)), progress.counter(StepRead, len(objects))
@@ -142,6 +154,8 @@ func (r *folderReader) runOfAny(ctx context.Context, object s3store.Entry) (run 
 		return nil, nil
 	case path.Ext(object.Path) == "" && !parquet.EndsAsParquet(data, object.Bytes):
 		return nil, errors.New("it is not a plain .parquet file. " + strangerAdvice)
+	case parquet.IsIcebergs(data, object.Bytes):
+		return nil, ownedBy("an Iceberg table", object.Path)
 	}
 	o, needsCopy := r.copies.originalAt(object.Path)
 	if needsCopy {
@@ -192,7 +206,16 @@ func (r *folderReader) runOfCopy(ctx context.Context, o original) (*tampv1.Run, 
 	if err != nil {
 		return nil, err
 	}
-	return run, refuseOtherForm(ctx, r.conn, r.table, run, o.Path)
+	if r.table.Version == 0 {
+		return run, nil
+	}
+	switch same, other, err := isImported(ctx, r.conn, r.table, run); {
+	case same || err != nil:
+		return run, err
+	case other:
+		return r.runOfEarlierCopy(ctx, file, run)
+	}
+	return run, refuseCounterpart(ctx, r.conn, r.table, run, o.Path)
 }
 
 // runOf checks the file that the table is to list under a path, in the place of an object of the folder.

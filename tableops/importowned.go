@@ -33,12 +33,15 @@ var tableFormats = []tableFormat{
 	{"the output of a Spark stream", "_spark_metadata/", anyRecord},
 }
 
-// These formats keep their records in a database, and are known by their files' paths.
+// These formats keep their records in a database or, as Iceberg may with write.data.path, in an unrelated folder.
+// They are known by their files' paths.
 var formatsByPath = []struct {
 	what string
 	file *regexp.Regexp
 }{
 	{"a transactional Hive table", regexp.MustCompile(`(^|/)(base_\d{7,}|(delete_)?delta_\d{7,}_\d{7,})(_v?\d+)*/`)},
+	// Iceberg's libraries name a file by two numbers and a UUID, and Trino by its query and a UUID.
+	{"an Iceberg table", regexp.MustCompile(`(^|/)(\d{5}-\d+|\d{8}_\d{6}_\d{5}_[a-z0-9]{5})-[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}(-\d+)*(-deletes)?\.parquet$`)},
 	{"a DuckLake table", regexp.MustCompile(`(^|/)ducklake-[0-9a-f-]{36}(-delete)?\.parquet$`)},
 }
 

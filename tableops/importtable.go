@@ -45,6 +45,8 @@ type importing struct {
 	// ignoresPaths is set if names in paths are no columns. copies is nil unless the table imports a folder of Parquet files.
 	ignoresPaths bool
 	copies       *copies
+	// goneOriginals is as in an ImportReport.
+	goneOriginals []string
 	// checkedRuns is as in an ImportRequest. It is nil if no other import could make this one wrong.
 	checkedRuns *uint64
 }
@@ -76,7 +78,7 @@ func (t *importing) judge(ctx context.Context, conn *connection, done func(files
 		for i, run := range runs {
 			cell := t.cellOf(run)
 			switch line := firstFresh[cell]; {
-			case present[i] && line != 0:
+			case present[i] && line != 0 && !t.unordered: // Names in a folder give no order, except where checkNewest looks at them.
 				return fmt.Errorf("line %d: the run is new, but the newer one on line %d is already imported, and an import adds only to the new end of a cell", line, batch[i].Line)
 			case !present[i]:
 				firstFresh[cell] = batch[i].Line

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/quarrystone/tamp/client"
-	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/manifest"
 	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -87,7 +86,7 @@ func (f Folder) checkAllInFolder(ctx context.Context, conn *connection, id uint6
 	copies := copiesFolder(conn, id)
 	err := eachLiveRun(ctx, conn, f.Table, func(run *tampv1.Run) error {
 		for _, file := range run.Files {
-			if !strings.HasPrefix(strings.TrimPrefix(rules.WithoutTry(copies, file.Path), copies), f.folder()) {
+			if !strings.HasPrefix(originalOf(copies, file.Path), f.folder()) {
 				return fmt.Errorf("table %q also has %q, which is not under %q. An undo takes them all: give a folder that has them all, or a manifest with only the table's spec",
 					f.Table, file.Path, f.folder())
 			}

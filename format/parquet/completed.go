@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 
 	"github.com/apache/arrow-go/v18/arrow"
@@ -77,6 +78,9 @@ func (c *PathColumns) Complete(l Lack, file io.ReaderAt, size int64) (_ Complete
 	}
 	a := &addition{in: in, values: l.values, file: &pieces{}}
 	for _, v := range l.values {
+		if err := c.checkGuess(v); err != nil {
+			return Completed{}, err
+		}
 		a.fields = append(a.fields, c.field(v))
 	}
 	kept := size - int64(trailerBytes+len(encoded))
@@ -213,16 +217,17 @@ func (a *addition) writeChunk(index int, rows int64, sink column.Sink) (*column.
 	return w.Finish()
 }
 
-// keyValues adds the columns to the schemas that Arrow's readers and Spark take from a file's metadata.
+// keyValues adds the columns to the schemas that Arrow's readers and Spark take from a file's metadata, and drops any other schema.
 func (a *addition) keyValues() ([][]byte, error) {
-	entries := slices.Clone(a.in.metadata)
+	entries := slices.DeleteFunc(slices.Clone(a.in.metadata), func(entry footer.KeyValue) bool { return namesColumns(entry.Key) })
 	for i, entry := range entries {
-		if entries[i].Value = columns.WithSparkColumns(entry.Key, entry.Value, a.fields); entry.Key != columns.ArrowKey {
+		if entries[i].Value = columns.WithAddedColumns(entry.Key, entry.Value, a.fields); entry.Key != columns.ArrowKey {
 			continue
 		}
 		metadata := a.in.arrow.Metadata().ToMap()
+		maps.DeleteFunc(metadata, func(key, _ string) bool { return namesColumns(key) })
 		for key, value := range metadata {
-			metadata[key] = columns.WithSparkColumns(key, value, a.fields)
+			metadata[key] = columns.WithAddedColumns(key, value, a.fields)
 		}
 		fields := append(a.in.arrow.Fields(), (&columns.Schema{Columns: a.fields}).Arrow(nil, nil).Fields()...)
 		message, err := columns.EncodeArrow(arrow.NewSchema(fields, new(arrow.MetadataFrom(metadata))))

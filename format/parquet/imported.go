@@ -4,7 +4,11 @@ import (
 	"context"
 	"io"
 	"slices"
+	"strings"
 
+	footer "github.com/parquet-go/parquet-go/format"
+
+	"github.com/quarrystone/tamp/format/internal/merging"
 	"github.com/quarrystone/tamp/internal/columns"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -13,6 +17,34 @@ import (
 func InspectColumns(table *tampv1.TableSpec, file io.ReaderAt, size int64) (wider *tampv1.TableSpec, err error) {
 	_, wider, err = examine(table, file, size, func(*codec, *input) (*tampv1.File, error) { return &tampv1.File{}, nil })
 	return wider, err
+}
+
+// SameRows reads two sorted files, and reports whether they have the same values in the same columns.
+func SameRows(ctx context.Context, table *tampv1.TableSpec, a, b *io.SectionReader) (bool, error) {
+	c, err := newCodec(table)
+	if err != nil {
+		return false, err
+	}
+	var sums [2]merging.Sum
+	for i, file := range []*io.SectionReader{a, b} {
+		in, _, err := openNew(ctx, file, file.Size())
+		if err == nil {
+			in, err = c.readAlone(ctx, in, in.schema, nil, merging.Slice{})
+		}
+		if err != nil {
+			return false, err
+		}
+		sums[i] = merging.Sum{Rows: in.found.GetRows(), Digest: in.found.GetColumnDigest()}
+	}
+	return sums[0] == sums[1], nil
+}
+
+// IsIcebergs reports whether Iceberg's Java library wrote a file. pyarrow keeps that library's entry when it copies the rows.
+func IsIcebergs(file io.ReaderAt, size int64) (is bool) {
+	defer survive(new(error))
+	metadata, err := readFooter(file, size)
+	return err == nil && strings.HasPrefix(metadata.CreatedBy, "parquet-mr") &&
+		slices.ContainsFunc(metadata.KeyValues, func(entry footer.KeyValue) bool { return entry.Key == "iceberg.schema" })
 }
 
 // DroppedColumns returns those of a file's columns that the table has dropped. Readers hide their values, and a merge leaves them out.

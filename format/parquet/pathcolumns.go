@@ -32,6 +32,8 @@ const (
 type pathValue struct {
 	name, text string
 	null       bool
+	// written is the column's type as the file's writer had it, or the zero type if the file does not say.
+	written columns.Type
 }
 
 var escapePattern = regexp.MustCompile(`%[0-9a-fA-F]{2}`)
@@ -49,7 +51,7 @@ func valuesInPath(path string) (values []pathValue) {
 	folders := strings.Split(path, "/")
 	for _, folder := range folders[:len(folders)-1] {
 		if name, text, found := strings.Cut(folder, "="); found && name != "" {
-			values = append(values, pathValue{unescapeFolder(name), unescapeFolder(text), text == hiveNull})
+			values = append(values, pathValue{name: unescapeFolder(name), text: unescapeFolder(text), null: text == hiveNull})
 		}
 	}
 	return values
@@ -62,6 +64,7 @@ func HasPathColumns(path string) bool { return len(valuesInPath(path)) > 0 }
 func (in *input) lackedValues(path string) (lacked []pathValue, _ error) {
 	for _, v := range valuesInPath(path) {
 		v.null = v.null || in.isDuckDBs && v.text == duckDBNull
+		v.written = columns.TypeInPandas(in.allMetadata()[columns.PandasKey], v.name)
 		switch earlier := slices.IndexFunc(lacked, func(other pathValue) bool { return other.name == v.name }); {
 		case in.has(v.name):
 		case earlier < 0:
@@ -76,7 +79,7 @@ func (in *input) lackedValues(path string) (lacked []pathValue, _ error) {
 // PathColumns has the types of the columns that some files have only in their paths.
 //
 // A column that the table declares has that type. Any other is a 64-bit integer or a date if every value is written as one,
-// and otherwise text. So 007 stays text, since a number would lose its zeros.
+// and otherwise text. So 007 stays text, since a number would lose its zeros. Text and booleans that pandas wrote keep their types.
 type PathColumns struct {
 	table *columns.Schema
 	// inferred has the narrowest type that holds each column's values so far. A column with only nulls has none.
@@ -104,17 +107,57 @@ func (c *PathColumns) see(values []pathValue) {
 		if v.null {
 			continue
 		}
-		kind := textColumn
-		if n, err := strconv.ParseInt(v.text, 10, 64); err == nil && strconv.FormatInt(n, 10) == v.text {
-			kind = integerColumn
-		} else if _, err := time.Parse(time.DateOnly, v.text); err == nil && v.name != c.table.PartitionBy { // A partition cannot be a date.
-			kind = dateColumn
-		}
+		kind := c.typeOf(v)
 		if had, seen := c.inferred[v.name]; seen && had != kind {
 			kind = textColumn
 		}
 		c.inferred[v.name] = kind
 	}
+}
+
+// typeOf returns the narrowest type that keeps a value as it is written.
+func (c *PathColumns) typeOf(v pathValue) columns.Type {
+	isPartition := v.name == c.table.PartitionBy // It can only be text or an integer.
+	if _, err := strconv.ParseBool(v.text); v.written == textColumn || v.written.Physical == "BOOLEAN" && err == nil && !isPartition {
+		return v.written
+	}
+	if n, err := strconv.ParseInt(v.text, 10, 64); err == nil && strconv.FormatInt(n, 10) == v.text {
+		return integerColumn
+	}
+	if _, err := time.Parse(time.DateOnly, v.text); err == nil && !isPartition {
+		return dateColumn
+	}
+	return textColumn
+}
+
+// checkGuess refuses a value that an earlier import's guess would change. For example, an import that sees only zip=75001
+// makes the column an integer. A later one must not store zip=01234 as 1234.
+func (c *PathColumns) checkGuess(v pathValue) error {
+	declared := c.table.Column(v.name)
+	if v.written = (columns.Type{}); declared == nil || !declared.Guessed || v.null || declared.Type == textColumn || c.typeOf(v) == declared.Type {
+		return nil
+	}
+	return fmt.Errorf("its path gives column %q the value %q, which is not how %s is written. An earlier import guessed that type from the values that it saw: "+
+		"import the whole folder into a new table, in which you may first declare the column's type", v.name, v.text, declared.ArrowName())
+}
+
+// NoteGuesses takes the table's spec once it has the files' columns, and notes there which types were guessed.
+func (c *PathColumns) NoteGuesses(wider *tampv1.TableSpec) (*tampv1.TableSpec, error) {
+	s, err := columns.LoadDeclaration(wider)
+	if err != nil {
+		return nil, err
+	}
+	noted := false
+	for _, f := range s.Columns {
+		had, kind := c.table.Column(f.Name), c.inferred[f.Name]
+		if (had == nil || had.Untyped()) && f.Type == kind && (kind == integerColumn || kind == dateColumn) {
+			f.Guessed, noted = true, true
+		}
+	}
+	if !noted {
+		return wider, nil
+	}
+	return specWith(wider, s), nil
 }
 
 // field is the same once the table has declared the column as an earlier import made it, so that a repeat makes the same copies.
@@ -154,6 +197,11 @@ func storedValue(f *columns.Field, text string) (column.Vector, error) {
 		return column.Vector{Texts: []*column.Text{column.NewText([]byte(text))}}, nil
 	case t.floatBits() == 32:
 		value, err := strconv.ParseFloat(text, 32)
+		// A writer gives either the fewest digits that tell such floats apart, or those of the same value as a double.
+		given, _ := strconv.ParseFloat(text, 64)
+		if shortest, _ := strconv.ParseFloat(strconv.FormatFloat(value, 'g', -1, 32), 64); err == nil && given != value && given != shortest && !math.IsNaN(given) {
+			err = errors.New("it would be rounded")
+		}
 		return column.Vector{Numbers: []uint64{uint64(int32(math.Float32bits(float32(value))))}}, err
 	case t.floatBits() == 64:
 		value, err := strconv.ParseFloat(text, 64)

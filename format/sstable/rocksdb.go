@@ -94,12 +94,18 @@ func (t *table) compareChecksum(stored []byte, at block.Handle) error {
 		declared -= t.rocks.checksumBase ^ (uint32(at.Offset) + uint32(at.Offset>>32))
 		binary.LittleEndian.PutUint32(stored[at.Length+1:], declared)
 	}
-	if t.checksum != checksumXXH3 || t.version != 0 {
+	var found uint32
+	switch isRocks := t.version == 0; {
+	case isRocks && t.checksum == checksumXXH3:
+		// The byte that names the compression is not hashed, but multiplied by this.
+		const methodFactor = 0x6b9083d9
+		found = uint32(xxh3.Hash(stored[:at.Length])) ^ uint32(stored[at.Length])*methodFactor
+	case isRocks && t.checksum == block.ChecksumTypeXXHash:
+		found = xxh32(stored[:at.Length+1])
+	default:
 		return block.ValidateChecksum(t.checksum, stored, at)
 	}
-	// The byte that names the compression is not hashed, but multiplied by this.
-	const methodFactor = 0x6b9083d9
-	if found := uint32(xxh3.Hash(stored[:at.Length])) ^ uint32(stored[at.Length])*methodFactor; found != declared {
+	if found != declared {
 		return fmt.Errorf("the block at %d has checksum %x, not its declared %x", at.Offset, found, declared)
 	}
 	return nil

@@ -63,6 +63,26 @@ func TestEachOfRocksDBsFormatsIsReadAndMerged(t *testing.T) {
 	}
 }
 
+func TestRocksDBsOlderChecksumIsReadAndItsAbsenceIsNoDamage(t *testing.T) {
+	store, data := memstore.New(), ofRocksDB("v2-xxhash")
+	run := imported(store, "older", data)
+	if err := checkRows(t, store, run, 0, 399); err != nil {
+		t.Error(err)
+	}
+	run.Files[0].Checksum = nil
+	if data[bytes.Index(data, []byte("value7"))]++; checkRows(t, store, run, 0, 399) == nil {
+		t.Error("a changed value was read")
+	}
+	const footerBytes = 53
+	for _, name := range []string{"v5-bloom", "default"} {
+		data = ofRocksDB(name)
+		data[len(data)-footerBytes] = 0
+		if _, err := sstable.Inspect(bytes.NewReader(data), int64(len(data))); !errors.Is(err, format.ErrUnsupported) || strings.Contains(err.Error(), "footer is damaged") {
+			t.Errorf("with no checksums, %s gave %v", name, err)
+		}
+	}
+}
+
 func TestWhatOnlyRocksDBCanReadIsRefusedByName(t *testing.T) {
 	for name, want := range map[string]string{"v7-dictionary": "dictionary", "v7-separate": "apart from their keys"} {
 		data := ofRocksDB(name)

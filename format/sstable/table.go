@@ -151,6 +151,9 @@ func (t *table) readFooter() (metaindex block.Handle, err error) {
 	if magic != levelDBMagic {
 		t.checksum, footer = block.ChecksumType(footer[0]), footer[1:]
 	}
+	if t.rocks.version > 0 && (t.checksum == block.ChecksumTypeNone || t.checksum > checksumXXH3) {
+		return metaindex, unsupported("its blocks have no checksums, or an unknown kind (RocksDB's checksum type %d)", t.checksum)
+	}
 	if t.rocks.version >= rocksVersionPlacedChecksums {
 		return t.readPlacedFooter(tail[len(tail)-length:])
 	}

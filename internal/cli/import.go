@@ -22,11 +22,12 @@ type importCmd struct {
 
 // prefixFlags make an import's manifest from the objects in a folder of the bucket.
 type prefixFlags struct {
-	Prefix       string `placeholder:"FOLDER" and:"prefix" group:"Without a manifest" commandLineOnly:"" help:"Import every file in this folder of the bucket. Each folder inside it becomes a partition."`
-	Table        string `and:"prefix" group:"Without a manifest" commandLineOnly:"" help:"The table, which must exist. It gives the format."`
-	Window       *int64 `placeholder:"N" group:"Without a manifest" commandLineOnly:"" help:"The files' window."`
-	NewestByName bool   `group:"Without a manifest" commandLineOnly:"" help:"Of sstables that share keys, the one whose name sorts last is the newest. Numbers in names sort as numbers."`
-	Print        bool   `group:"Without a manifest" commandLineOnly:"" help:"Print the manifest, and import nothing."`
+	Prefix           string `placeholder:"FOLDER" and:"prefix" group:"Without a manifest" commandLineOnly:"" help:"Import every file in this folder of the bucket. Each folder inside it becomes a partition."`
+	Table            string `and:"prefix" group:"Without a manifest" commandLineOnly:"" help:"The table, which must exist. It gives the format."`
+	Window           *int64 `placeholder:"N" group:"Without a manifest" commandLineOnly:"" help:"The files' window."`
+	NewestByName     bool   `group:"Without a manifest" commandLineOnly:"" help:"Of sstables that share keys, the one whose name sorts last is the newest. Numbers in names sort as numbers."`
+	OriginalsDeleted bool   `group:"Without a manifest" commandLineOnly:"" help:"Files that an earlier import copied have left the folder because they were deleted. No new file has their rows again."`
+	Print            bool   `group:"Without a manifest" commandLineOnly:"" help:"Print the manifest, and import nothing."`
 }
 
 func (*importCmd) Help() string {
@@ -47,13 +48,13 @@ func (c *importCmd) Run(ctx context.Context, out *console) error {
 	case (c.Manifest == "") == (c.Prefix == ""):
 		return usagef("give a manifest, or --prefix and --table")
 	case c.Prefix == "" && c.prefixFlags != (prefixFlags{}):
-		return usagef("--window, --newest-by-name and --print go with --prefix")
+		return usagef("--window, --newest-by-name, --originals-deleted and --print go with --prefix")
 	}
 	draw, endBars := progressBars(out.stderr)
 	options := tableops.ImportOptions{Edited: c.Edited, DryRun: c.DryRun, SkipStoreCheck: !c.CheckStore, IgnorePathColumns: !c.PathColumns, Progress: draw}
 	switch c.Manifest {
 	case "":
-		options.Folder = &tableops.Folder{Prefix: c.Prefix, Table: c.Table, Window: c.Window, NewestByName: c.NewestByName, IgnorePathColumns: !c.PathColumns}
+		options.Folder = &tableops.Folder{Prefix: c.Prefix, Table: c.Table, Window: c.Window, NewestByName: c.NewestByName, OriginalsDeleted: c.OriginalsDeleted, IgnorePathColumns: !c.PathColumns}
 	case "-":
 		options.Manifest = out.stdin
 	default:
@@ -84,6 +85,10 @@ func (c *importCmd) print(out *console, r tableops.ImportReport) {
 	summary := fmt.Sprintf("%s into %s", words.Plural(r.Files, "file"), words.Plural(len(r.Tables), "table"))
 	if r.FilesBefore > 0 {
 		summary += fmt.Sprintf("; %s had been imported before", words.Count(r.FilesBefore))
+	}
+	if len(r.GoneOriginals) > 0 {
+		fmt.Fprintf(out.stdout, "The table keeps the rows of %s that the new files' folders no longer have, such as %q. No new file shares a key with those.\n",
+			words.Plural(len(r.GoneOriginals), "imported file"), r.GoneOriginals[0])
 	}
 	if c.DryRun {
 		fmt.Fprintf(out.stdout, "The manifest is sound. Would import %s.\n", summary)

@@ -30,6 +30,7 @@ var advice = []struct {
 	{tableops.ErrUnordered, ". If names tell, add --newest-by-name. Otherwise write a manifest"},
 	{tableops.ErrPathColumns, ". Import the folder with --prefix and without --print. If those names are no columns, add --no-path-columns"},
 	{tableops.ErrMayHideRows, ". If their names say so, add --newest-by-name to --prefix. Otherwise import the older files first, or write a manifest"},
+	{tableops.ErrMayBeOverwritten, ". If a writer has overwritten it, import the folder into a new table. If it was only deleted, add --originals-deleted"},
 	{tableops.ErrOtherImport, ". Import that one again first, or take it back with --undo, or give up on its rest by importing a manifest with only the table's spec"},
 	{tableops.ErrRowsGone, `. Or, to do without them, delete the export's "begin" and "end" lines, and import it with --edited`},
 	{tableops.ErrTakesOver, ". If it can run, start it and leave out --store-endpoint. Otherwise add --accept-data-loss"},

@@ -65,6 +65,8 @@ type Details struct {
 
 	// These are only of columns. Pandas is one of the flavours in pandas.go. Geo and Spark are those readers' entries.
 	Pandas string `json:"pandas,omitempty"`
+	// Guessed is set if an import chose the type by the values in some paths, and nobody declared it.
+	Guessed bool `json:"guessed,omitempty"`
 	// PandasZone is one that only pandas gives the column.
 	PandasZone string `json:"pandas_zone,omitempty"`
 	Geo        object `json:"geo,omitempty"`

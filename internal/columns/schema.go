@@ -123,7 +123,7 @@ func (e *entry) read(r *deepjson.Reader) {
 
 func (d *Details) isDefault() bool {
 	return !d.Large && !d.Dictionary && !d.Date64 && !d.Seconds && !d.Nanos && d.Zone == "" && d.Metadata == nil &&
-		d.Calendar == "" && d.Pandas == "" && d.PandasZone == "" && d.Geo == nil && d.Spark == nil
+		d.Calendar == "" && d.Pandas == "" && !d.Guessed && d.PandasZone == "" && d.Geo == nil && d.Spark == nil
 }
 
 // Spec is what a table's spec has of its schema.

@@ -66,10 +66,15 @@ func (all *callers) find(token string) (_ *caller, err error) {
 	digest := sha256.Sum256([]byte(token))
 	c := all.byDigest[digest]
 	if c == nil {
-		if all.makeRoom(); len(all.byDigest) >= maxCallers {
+		// Each client follows changes of members, so the one that was used last knows them. It is kept for that.
+		addresses, guide := all.config.Addresses, all.lastUsed()
+		if guide != nil {
+			addresses = guide.Addresses()
+		}
+		if all.makeRoom(guide); len(all.byDigest) >= maxCallers {
 			return nil, errors.New("too many credentials have requests under way")
 		}
-		config := client.Config{Addresses: all.config.Addresses, Capabilities: []string{parquet.TiedCells}}
+		config := client.Config{Addresses: addresses, Capabilities: []string{parquet.TiedCells}}
 		if token != "" {
 			config.Credential, _ = client.NewCredentialFunc(token, all.config.TLS) // Its form has been checked.
 		}
@@ -83,12 +88,22 @@ func (all *callers) find(token string) (_ *caller, err error) {
 	return c, nil
 }
 
-func (all *callers) makeRoom() {
+// lastUsed returns a caller that the cluster accepts, or nil.
+func (all *callers) lastUsed() (last *caller) {
+	for _, c := range all.byDigest {
+		if c.known.Load() && (last == nil || c.usedAt.After(last.usedAt)) {
+			last = c
+		}
+	}
+	return last
+}
+
+func (all *callers) makeRoom(kept *caller) {
 	if all.byDigest == nil {
 		all.byDigest = map[[sha256.Size]byte]*caller{}
 	}
 	for _, c := range all.byDigest {
-		if c.requests == 0 && (len(all.byDigest) >= maxCallers || time.Since(c.usedAt) > callerIdleTime) {
+		if c != kept && c.requests == 0 && (len(all.byDigest) >= maxCallers || time.Since(c.usedAt) > callerIdleTime) {
 			all.forget(c)
 		}
 	}

@@ -86,11 +86,53 @@ func dropUnfinished(ctx context.Context, c *caller, table *tampv1.Table) error {
 }
 
 // commitCreation creates a staged table, with its first rows.
+//
+// A request whose closed table a rival has dropped may not say that it failed. Another copy of it, as from a proxy, could
+// still drop the rival's in turn, and commit. So it waits for the outcome: only an open table shuts every copy out.
 func (s *Server) commitCreation(ctx context.Context, r *request, wanted *change) (*tampv1.Table, error) {
 	name, err := tableName(r.PathValue("namespace"), r.PathValue("table"))
 	if err != nil {
 		return nil, err
 	}
+	for range creationTries {
+		table, err := s.tryCreation(ctx, r, name, wanted)
+		if !errors.Is(err, errOvertaken) {
+			return table, err
+		}
+		if err := awaitCreation(ctx, r.caller, name); err != nil {
+			return nil, outcomeUnknown(fmt.Errorf("%w: %w", errOvertaken, err))
+		}
+	}
+	return nil, outcomeUnknown(errOvertaken)
+}
+
+const (
+	creationTries = 5
+	creationPause = 50 * time.Millisecond
+)
+
+var errOvertaken = errors.New("another request is creating the table")
+
+// awaitCreation returns once no closed table has a name. It first pauses, since a rival makes its own just after it has dropped another.
+func awaitCreation(ctx context.Context, c *caller, name string) error {
+	ctx, cancel := bounded(ctx)
+	defer cancel()
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(creationPause):
+		}
+		table, err := c.GetTable(ctx, name)
+		if client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND) {
+			return nil
+		} else if err != nil || !isUnfinished(table) {
+			return err
+		}
+	}
+}
+
+func (s *Server) tryCreation(ctx context.Context, r *request, name string, wanted *change) (*tampv1.Table, error) {
 	// The table remembers this producer's one commit for good, which tells a repeat from a rival.
 	producer := fmt.Sprintf("%s%.36s", rules.CreationPrefix, wanted.uuid)
 	calling, cancel := bounded(ctx)
@@ -119,7 +161,7 @@ func (s *Server) commitCreation(ctx context.Context, r *request, wanted *change)
 		return nil, outcomeUnknown(errors.Join(err, failure))
 	}
 	if failureOf(err).Code == http.StatusNotFound || errors.Is(err, errDropped) {
-		err = requirementFailed("another request is creating the table")
+		err = errOvertaken
 	}
 	return nil, err
 }

@@ -1,5 +1,6 @@
 """Keeps the listings of all the tables under a prefix current, by fetching only what changed."""
 
+import itertools
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -104,22 +105,26 @@ class TablesFollower:
         # The dictionary is replaced, never changed.
         self._tables: dict[str, _Table] = {}
         self._shards: list[_Shard] = []
-        self._latest: Tables | None = None
+        # What the caller got last. It stays behind if an interrupt comes while a batch is taken in.
+        self._given: Tables | None = None
 
     def current(self) -> Tables:
         """Returns the tables with every append acknowledged so far. It needs every shard."""
-        return self._update(None)
+        self._update(None)
+        return self._give(self._news() or set())
 
     def next(self, timeout: float | None = None) -> Tables | None:
         """Waits for a table to change, come or go, or returns None after timeout seconds. The first call does not wait."""
         deadline = time.monotonic() + (float("inf") if timeout is None else seconds("timeout", timeout))
-        if (seen := self._latest) is None:
+        if self._given is None:
             return self.current()
         while True:
             # Each answer renews the last snapshots, so the wait is well within their delete delay.
             wait = min(self._interval, max(self._delete_delay, 1) / 4, deadline - time.monotonic())
-            if (tables := self._update(max(wait, _SHORTEST_INTERVAL))) is not seen:
-                return tables
+            self._update(max(wait, _SHORTEST_INTERVAL))
+            if (changed := self._news()) is not None:
+                return self._give(changed)
+            self._given.safe_until = min(shard.safe_until for shard in self._shards)
             if time.monotonic() >= deadline:
                 return None
 
@@ -127,8 +132,8 @@ class TablesFollower:
         while (tables := self.next()) is not None:
             yield tables
 
-    def _update(self, interval: float | None) -> Tables:
-        """Returns the latest tables again if it has waited for an interval, and nothing has changed."""
+    def _update(self, interval: float | None) -> None:
+        """Takes in the next batch. With an interval, it waits that long for one."""
         request = {"prefix": self._prefix, "since": self._cursor, "once": True, "reads_packs": True}
         if interval is not None:
             request |= {"wait": True, "interval_ms": round(interval * 1000)}
@@ -138,22 +143,33 @@ class TablesFollower:
         if not end["cursor"]:
             raise NoVerdictError("the batch of changes ended before its cursor")
         try:
-            tables, changed = self._applied(_joined([line["result"] for line in lines]), end["shards"])
+            tables = self._applied(_joined([line["result"] for line in lines]), end["shards"])
         except Error:
             self._cursor = ""
             raise
         self._tables, self._cursor, self._followed = tables, end["cursor"], end["prefix"]
         self._delete_delay = int(end["delete_delay_ms"]) / 1000
-        turned = self._renew(asked, end["shards"])
-        if turned:
-            changed |= {table for table, found in tables.items() if found.shard in turned}
-        if self._latest is None or interval is None or changed or turned:
-            self._latest = Tables(self, changed)
-        self._latest.safe_until = min(shard.safe_until for shard in self._shards)
-        return self._latest
+        self._renew(asked, end["shards"])
 
-    def _applied(self, changes: list[Message], shards: list[Message]) -> tuple[dict[str, _Table], set[str]]:
-        """Returns the tables after a batch, and the names of those that differ."""
+    def _news(self) -> set[str] | None:
+        """Returns the tables that differ from the caller's, or whose shards have been cut off or come back. None means no news."""
+        old, was_cut_off = (self._given._tables, self._given._cut_off) if self._given is not None else ({}, [])
+        pairs = itertools.zip_longest(was_cut_off, (shard.cut_off for shard in self._shards))
+        turned = {number for number, (before, now) in enumerate(pairs) if bool(before) != bool(now)}
+        changed = {
+            table for table, found in self._tables.items() if found is not old.get(table) or found.shard in turned
+        }
+        changed |= old.keys() - self._tables.keys()
+        return changed if changed or turned else None
+
+    def _give(self, changed: set[str]) -> Tables:
+        tables = Tables(self, changed)
+        tables.safe_until = min(shard.safe_until for shard in self._shards)
+        self._given = tables
+        return tables
+
+    def _applied(self, changes: list[Message], shards: list[Message]) -> dict[str, _Table]:
+        """Returns the tables after a batch."""
         stay = {number for number, shard in enumerate(shards) if not shard["relisted"]}
         tables = {table: found for table, found in self._tables.items() if found.shard in stay}
         for change in changes:
@@ -161,27 +177,20 @@ class TablesFollower:
                 tables.pop(change["name"], None)
             else:
                 tables[change["name"]] = _after(tables.get(change["name"]), change)
-        names = tables.keys() | self._tables.keys()
-        return tables, {table for table in names if tables.get(table) is not self._tables.get(table)}
+        return tables
 
-    def _renew(self, asked: float, answers: list[Message]) -> set[int]:
-        """Returns the shards that have just been cut off, or have come back."""
+    def _renew(self, asked: float, answers: list[Message]) -> None:
         self._shards = (self._shards + [_Shard() for _ in answers])[: len(answers)]
-        turned = set()
         for number, (shard, answer) in enumerate(zip(self._shards, answers, strict=True)):
-            was_cut_off = bool(shard.cut_off)
             if not answer["trouble"]:
                 shard.safe_until, shard.cut_off = asked + int(answer["safe_ms"]) / 1000, None
                 shard.current_at = shard.safe_until - self._delete_delay
             elif time.monotonic() - shard.current_at > self._nodes.timeout:
                 shard.cut_off = f"shard {number}: {answer['trouble']}"
-            if bool(shard.cut_off) != was_cut_off:
-                turned.add(number)
         if any(answer["trouble"] for answer in answers):
             self._nodes.prefer_another()  # It may reach the shards that this one has missed.
         for table in self._tables.values():
             table.hold.until = self._shards[table.shard].safe_until
-        return turned
 
 
 def _joined(parts: list[Message]) -> list[Message]:

@@ -114,3 +114,20 @@ def test_its_arguments_are_checked(client: tamp.Client) -> None:
         client.follow_tables(wrong)
     with pytest.raises(ValueError, match="interval"):
         client.follow_tables("", interval=1000)
+
+
+@pytest.mark.parametrize("step", ["TablesFollower._applied", "TablesFollower._renew", "Tables.__init__"])
+def test_an_interrupt_loses_no_change(client: tamp.Client, step: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    def interrupt(*_: Any) -> None:
+        raise KeyboardInterrupt
+
+    create(client, name := f"{step}/a")
+    follower = client.follow_tables(f"{step}/", interval=0.05)
+    follower.current()
+    client.append(name, pa.table({"k": [1]}))
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(f"tamp._follow_tables.{step}", interrupt)
+        follower.next(timeout=60)
+    tables = follower.next(timeout=5)
+    assert tables is not None
+    assert (tables.changed, keys(tables.snapshot(name))) == ([name], [1])

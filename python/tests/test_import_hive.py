@@ -203,6 +203,8 @@ def test_a_path_that_gives_no_sound_column_is_refused(lake: Lake, name: str, cau
         ("metadata/00001-9c12d441.metadata.json", "Iceberg"),
         ("metadata/v3.gz.metadata.json", "Iceberg"),
         ("_delta_log/00000000000000000000.json", "Delta"),
+        ("data/a/b/00000-3-01970b6f-9a1c-7d4e-8f00-0123456789ab-0-00001.parquet", "Iceberg"),
+        ("data/a/b/20260105_101500_00042_x7k2p-01970b6f-9a1c-7d4e-8f00-0123456789ab.parquet", "Iceberg"),
         (".hoodie/hoodie.properties", "Hudi"),
         ("snapshot/snapshot-1", "Paimon"),
         ("_spark_metadata/0", "Spark stream"),

@@ -162,6 +162,18 @@ def test_an_import_refuses_a_column_that_it_does_not_decode_and_could_not(lake: 
     assert words in lake.run()
 
 
+@pytest.mark.parametrize("writer", [b"parquet-mr version 1.15.2", b"parquet-cpp-arrow version 25.0.0"])
+def test_an_import_knows_the_files_of_icebergs_own_library(lake: Lake, writer: bytes) -> None:
+    entry = {1: (_thrift.BINARY, b"iceberg.schema"), 2: (_thrift.BINARY, b"{}")}
+    lake.create()
+    add(
+        lake,
+        written({"k": [1]}, lambda f: f.update({5: (_thrift.LIST, (STRUCT, [entry])), 6: (_thrift.BINARY, writer)})),
+    )
+    lake.upload()
+    assert ("files of an Iceberg table" if b"-mr" in writer else "Imported 1 file") in lake.run()
+
+
 FALSE_STATISTICS: dict[str, _thrift.Struct] = {
     "all_null": {NULLS: (I64, 3)},
     "none_null": {NULLS: (I64, 0)},

@@ -1,10 +1,13 @@
 package metadata
 
 import (
+	"cmp"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/quarrystone/tamp/internal/core/predicate"
@@ -96,6 +99,11 @@ func (t translation) test(node Object, operator tampv1.Operator, negated bool) (
 	for _, literal := range literalsOf(node) {
 		p.Values = append(p.Values, c.literal(literal))
 	}
+	if c.value.Kind == predicate.Float {
+		if p = withBothZeros(p); p == nil {
+			return nil, nil
+		}
+	}
 	if _, unfit := t.Bind(p); unfit != nil {
 		return nil, nil //nolint:nilerr // The engine will judge it.
 	}
@@ -114,6 +122,30 @@ func (t translation) test(node Object, operator tampv1.Operator, negated bool) (
 	default:
 	}
 	return p, nil
+}
+
+// withBothZeros widens a test of floats, or returns nil for every row. To Tamp's bounds -0.0 equals 0.0, and to Iceberg it is less.
+// So a file that has only -0.0 passes "x != 0" and "x < 0" in an engine, and a plan must not leave it out.
+func withBothZeros(p *tampv1.Predicate) *tampv1.Predicate {
+	isZero := func(v *tampv1.Value) bool {
+		number, err := strconv.ParseFloat(cmp.Or(v.GetDecimal(), v.GetText()), 32)
+		return err == nil && number == 0
+	}
+	if !slices.ContainsFunc(p.Values, isZero) {
+		return p
+	}
+	switch p.Operator {
+	case tampv1.Operator_OPERATOR_LESS:
+		p.Operator = tampv1.Operator_OPERATOR_LESS_OR_EQUAL
+	case tampv1.Operator_OPERATOR_GREATER:
+		p.Operator = tampv1.Operator_OPERATOR_GREATER_OR_EQUAL
+	case tampv1.Operator_OPERATOR_NOT_EQUAL, tampv1.Operator_OPERATOR_NOT_IN:
+		if p.Values = slices.DeleteFunc(p.Values, isZero); len(p.Values) == 0 {
+			return nil
+		}
+	default:
+	}
+	return p
 }
 
 func (t translation) startsWith(node Object) (*tampv1.Predicate, error) {

@@ -26,6 +26,17 @@ var fixedProperties = map[string]string{
 var unsafeProperty = regexp.MustCompile(`^(write\.((data|metadata|folder-storage|object-storage)\.path|(py-)?location-provider\.impl|wap\..*|metadata\.metrics\..*)|` +
 	`schema\.name-mapping\..*|encryption\..*)$`)
 
+// readableCodecs has the values of each property with which the catalog can read what an engine writes. Java's lz4 is Hadoop's older one.
+var readableCodecs = map[string][]string{
+	"write.avro.compression-codec":     {"gzip", "deflate", "uncompressed", "null", "none"},
+	"write.manifest.compression-codec": {"gzip", "deflate", "uncompressed", "null", "none"},
+	"write.parquet.compression-codec":  {"zstd", "snappy", "gzip", "brotli", "lz4_raw", "uncompressed", "none"},
+}
+
+func isUnreadableCodec(key, value string) bool {
+	return readableCodecs[key] != nil && !slices.Contains(readableCodecs[key], strings.ToLower(value))
+}
+
 // KeptProperties returns a new table's own properties as IcebergCreation has them. It refuses any that the table could not honour.
 func KeptProperties(asked map[string]string) (string, error) {
 	kept := map[string]string{}
@@ -40,6 +51,8 @@ func KeptProperties(asked map[string]string) (string, error) {
 		case isFixed:
 		case unsafeProperty.MatchString(key):
 			return "", fmt.Errorf("a Tamp table cannot have the property %.100q, so leave it out", key)
+		case isUnreadableCodec(key, value):
+			return "", fmt.Errorf("the catalog cannot read what engines write with %q set to %.100q, so leave it out, or choose one of %q", key, value, readableCodecs[key])
 		default:
 			kept[key] = value
 		}
@@ -60,6 +73,7 @@ func shownProperties(creation *tampv1.IcebergCreation) (map[string]string, error
 	}
 	all := map[string]string{}
 	maps.Copy(all, own)
+	maps.DeleteFunc(all, isUnreadableCodec) // Earlier releases kept them.
 	maps.Copy(all, fixedProperties)
 	return all, nil
 }

@@ -38,14 +38,14 @@ func MayBeOneTable(present, other string) bool {
 // LastPartitionID is the highest id that a partition field can have.
 const LastPartitionID = int64(firstPartitionID + Specs - 1)
 
-// StagedTable returns the metadata of a table that has no snapshot.
+func (s *Shape) specJSON(spec Spec) Object {
+	return Object{"spec-id": spec, "fields": s.PartitionFields(spec)}
+}
+
+// StagedTable returns the metadata of a table that has no snapshot. It has only the default partition spec, since pyiceberg
+// takes the one with the highest id for the one that its creation has added.
 func (s *Shape) StagedTable(uuid, location string, updated time.Time) Object {
-	var specs []Object
-	for spec := range Specs {
-		if spec == Timeless || spec >= s.finestSpec() {
-			specs = append(specs, Object{"spec-id": spec, "fields": s.PartitionFields(spec)})
-		}
-	}
+	specs := []Object{s.specJSON(s.DefaultSpec())}
 	orderID, order := s.sortOrder()
 	return Object{
 		"format-version": FormatVersion, "table-uuid": uuid, "location": location, "last-sequence-number": 0, "last-updated-ms": updated.UnixMilli(),
@@ -72,6 +72,13 @@ func (s *Shape) Table(uuid, location string, current Snapshot, tags []Snapshot) 
 		})
 	}
 	table := s.StagedTable(uuid, location, time.UnixMilli(current.UnixMs))
+	var specs []Object
+	for spec := range Specs {
+		if spec == Timeless || spec >= s.finestSpec() {
+			specs = append(specs, s.specJSON(spec))
+		}
+	}
+	table["partition-specs"] = specs
 	table["last-sequence-number"], table["current-snapshot-id"], table["snapshots"], table["refs"] = lastSequence, current.ID, snapshots, refs
 	// A backup is not the table as it was at any later time, so a query of a past time must fail.
 	table["snapshot-log"] = []Object{{"snapshot-id": current.ID, "timestamp-ms": current.UnixMs}}

@@ -1,0 +1,143 @@
+package tableops
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quarrystone/tamp/format/parquet"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
+	"github.com/quarrystone/tamp/worker"
+)
+
+// A table keeps its copy of a file whatever becomes of the original. So a repeated import of a folder compares the folder
+// with the copies that earlier imports made of it.
+
+// earlierCopies has one folder's, by their originals' paths. An original has one for each try, of which at most one is imported.
+type earlierCopies struct {
+	tries map[string][]s3store.Entry
+	// gone has the originals that are no longer in the folder, by the folders that they were directly in.
+	gone map[string][]string
+}
+
+// findEarlierCopies takes the folder of a table's copies, and the folder that is imported, with its objects.
+func findEarlierCopies(ctx context.Context, store *s3store.Store, copies, folder string, objects []s3store.Entry) (earlierCopies, error) {
+	e := earlierCopies{map[string][]s3store.Entry{}, map[string][]string{}}
+	err := store.Walk(ctx, copies, func(object s3store.Entry) {
+		if original := originalOf(copies, object.Path); strings.HasPrefix(original, folder) && !strings.HasSuffix(original, receiptSuffix) {
+			e.tries[original] = append(e.tries[original], object)
+		}
+	})
+	gone := maps.Clone(e.tries)
+	for _, object := range objects {
+		delete(gone, object.Path)
+	}
+	for _, original := range slices.Sorted(maps.Keys(gone)) {
+		e.gone[path.Dir(original)] = append(e.gone[path.Dir(original)], original)
+	}
+	return e, err
+}
+
+// runOfEarlierCopy is for an original that was imported as another copy than it gives now. That happens once a column has
+// become nullable, or after an upgrade. It returns the run as it was imported, if the original still has those rows.
+func (r *folderReader) runOfEarlierCopy(ctx context.Context, now completedFile, run *tampv1.Run) (*tampv1.Run, error) {
+	for _, try := range r.copies.earlier.tries[now.original] {
+		object, err := r.inspector.open(ctx, try.Path, try.Bytes)
+		if err != nil {
+			continue // A write that was cut off may have left one that cannot be read.
+		}
+		data := io.NewSectionReader(object, 0, try.Bytes)
+		earlier, err := r.runOf(ctx, now.original, now.path, data)
+		if err == nil {
+			stored := completedFile{Completed: parquet.Completed{Kept: try.Bytes}, original: try.Path}
+			err = stored.addChecksum(ctx, r.store, earlier.Files[0])
+		}
+		if err != nil {
+			continue
+		}
+		if imported, _, err := isImported(ctx, r.conn, r.table, earlier); err != nil {
+			return nil, err
+		} else if !imported {
+			continue
+		}
+		same, err := parquet.SameRows(ctx, r.inspector.spec, data, now.data)
+		if err == nil && !same {
+			err = errors.New("it was overwritten after an earlier import took it, and the table has its old rows: import the folder into a new table")
+		}
+		return earlier, err
+	}
+	return run, nil // The cluster refuses it, since its details differ.
+}
+
+// checkOverwrites refuses a new file that may have taken the place of one whose copy the table has. For example, a daily job
+// overwrites day=5/a.parquet with day=5/b.parquet, which has the same rows and more. To add that would double them.
+//
+// The manual advises deleting the originals, so one that is gone proves nothing. If its keys lie apart from the new files',
+// no row can be doubled, and this only returns its path. The receiver may be nil.
+func (c *copies) checkOverwrites(ctx context.Context, conn *connection, t *importing) (apart []string, err error) {
+	if c == nil || len(c.earlier.gone) == 0 {
+		return nil, nil
+	}
+	store, err := conn.openStore()
+	if err != nil {
+		return nil, err
+	}
+	defer store.Close()
+	fresh, gone := map[string][]*tampv1.Run{}, []string(nil)
+	for _, encoded := range t.fresh {
+		run := encoded.Decode()
+		folder := path.Dir(originalOf(c.folder, run.Files[0].Path))
+		if fresh[folder] = append(fresh[folder], run); len(fresh[folder]) == 1 {
+			gone = append(gone, c.earlier.gone[folder]...)
+		}
+	}
+	from, table := newInspector(store, t.spec), &tampv1.Table{Id: t.id, Spec: t.spec}
+	group, checking := errgroup.WithContext(ctx)
+	group.SetLimit(parallelInspections)
+	for i, original := range gone {
+		group.Go(func() error {
+			beside := fresh[path.Dir(original)]
+			if imported, err := isPathImported(checking, conn, table, beside[0], c.folder+original); !imported {
+				gone[i] = ""
+				return err
+			}
+			old, err := c.keysOfEarlier(checking, from, original)
+			if err != nil {
+				return err
+			}
+			for _, run := range beside {
+				if f := run.Files[0]; old == nil || bytes.Compare(f.MinKey, old.MaxKey) <= 0 && bytes.Compare(old.MinKey, f.MaxKey) <= 0 {
+					return markf(ErrMayBeOverwritten, "%q has left the folder since the table took its rows, and the new file %q may have them again", original, originalOf(c.folder, f.Path))
+				}
+			}
+			return nil
+		})
+	}
+	err = group.Wait()
+	return slices.DeleteFunc(gone, func(original string) bool { return original == "" }), err
+}
+
+// keysOfEarlier returns nil unless an original has just one copy, and that can be read.
+func (c *copies) keysOfEarlier(ctx context.Context, from *inspector, original string) (file *tampv1.File, _ error) {
+	tries := c.earlier.tries[original]
+	if len(tries) != 1 {
+		return nil, nil
+	}
+	object, err := from.open(ctx, tries[0].Path, tries[0].Bytes)
+	if err == nil {
+		file, _, err = parquet.Inspect(from.spec, object, tries[0].Bytes)
+	}
+	if _, down := errors.AsType[*worker.StoreDownError](err); down {
+		return nil, fmt.Errorf("reading the copy of %q: %w", original, err)
+	}
+	return file, nil
+}
