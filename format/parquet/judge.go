@@ -51,7 +51,7 @@ func (in *input) checkDecodable() error {
 func mayHaveBitPackedLevels(leaf *node, chunk *footer.ColumnMetaData) bool {
 	// Java's writers list that encoding for every flat column, whose one kind of level is then in RLE.
 	isExplained := leaf.maxRepetition == 0 && leaf.Type.V != footer.Boolean && slices.Contains(chunk.Encoding, footer.RLE)
-	return leaf.maxDefinition > 0 && !isExplained && slices.Contains(chunk.Encoding, footer.BitPacked) //nolint:staticcheck // Older writers use it.
+	return leaf.maxDefinition > 0 && !isExplained && slices.Contains(chunk.Encoding, footer.BitPacked)
 }
 
 // checkMapKeys fails for the maps of older releases of Presto, Trino and Athena.

@@ -97,7 +97,7 @@ func TestAnImportReadsARowToFindBitPackedLevels(t *testing.T) {
 	var page int64
 	data = withFooter(t, data, func(metadata *footer.FileMetaData) {
 		chunk := &metadata.RowGroups[0].Columns[1].MetaData
-		chunk.Encoding, page = []footer.Encoding{footer.Plain, footer.BitPacked}, chunk.DataPageOffset //nolint:staticcheck // Older writers use it.
+		chunk.Encoding, page = []footer.Encoding{footer.Plain, footer.BitPacked}, chunk.DataPageOffset
 	})
 	check := func() error {
 		return parquet.CheckStored(t.Context(), newTable("k").spec, bytes.NewReader(data), int64(len(data)), false)

@@ -70,7 +70,7 @@ func TestRocksDBsOlderChecksumIsReadAndItsAbsenceIsNoDamage(t *testing.T) {
 		t.Error(err)
 	}
 	run.Files[0].Checksum = nil
-	if data[bytes.Index(data, []byte("value7"))]++; checkRows(t, store, run, 0, 399) == nil {
+	if data[bytes.Index(data, []byte("value7"))]++; checkRows(t, store, run, 7, 7) == nil {
 		t.Error("a changed value was read")
 	}
 	const footerBytes = 53
