@@ -111,7 +111,7 @@ func TestTheLastLinesNameEachFailedSubtestWithItsMessage(t *testing.T) {
 			}
 		}
 		func TestCrash(t *testing.T) { go panic("the crash"); select {} }`})
-	last := out[strings.Index(out, "\nfailed: "):]
+	_, last, _ := strings.Cut(out, "\nfailed: ")
 	for _, want := range []string{`TestBad/one\n.*from one`, `TestBad/two\n.*from two`, "panic: the crash"} {
 		if !regexp.MustCompile(want).MatchString(last) || strings.Contains(last, "sound") {
 			t.Errorf("want %q, and nothing of the subtest that passed:%s", want, last)
