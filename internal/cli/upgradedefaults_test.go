@@ -33,7 +33,7 @@ func TestAnUpgradedClusterChangesOverByOneCommand(t *testing.T) {
 	want(false, "tamp upgrade finish", "upgrade", "defaults")
 	want(true, "tamp upgrade defaults", "upgrade", "finish")
 	want(true, "", "table", "create", "new")
-	n.Await(t, "level 5", func(s *tampv1.NodeStatus) bool { return s.Shards[0].Level == wire.Level5 })
+	n.Await(t, "the newest level", func(s *tampv1.NodeStatus) bool { return s.Shards[0].Level == wire.Level })
 	want(true, "tamp upgrade defaults", "status")
 
 	want(true, "This would give the cluster and 30 tables", "upgrade", "defaults", "--dry-run")
