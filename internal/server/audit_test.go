@@ -107,6 +107,34 @@ func TestReplacingCellsIsLoggedWhicheverCallCarriesIt(t *testing.T) {
 	}
 }
 
+func TestACommitThatAddsAColumnIsLogged(t *testing.T) {
+	t.Parallel()
+	file, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	check(t, err)
+	t.Cleanup(func() { _ = file.Close() })
+	s := startLogged(t, 1, client.InitOptions{}, slog.New(slog.NewTextHandler(file, &slog.HandlerOptions{Level: slog.LevelError})))
+	_, err = s.root.CreateTable(t.Context(), &tampv1.TableSpec{
+		Name: "events", Format: "parquet", MergeRule: tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, FormatOptions: `{"sort_by":["k"],"columns":{"k":"INT64"}}`,
+	})
+	check(t, err)
+	calls, ctx := tampv1.NewTampClient(s.dial(0, withTLS(s.tls))), s.as("writer")
+	lease, err := calls.BeginIngest(ctx, &tampv1.BeginIngestRequest{Table: "events"})
+	check(t, err)
+	_, err = calls.Commit(ctx, &tampv1.CommitRequest{
+		Token:   lease.Token,
+		Runs:    []*tampv1.Run{{Files: []*tampv1.File{{Path: lease.Prefix + "f", Bytes: 1, Rows: 1, MinKey: []byte{1}, MaxKey: []byte{1}}}}},
+		Declare: []*tampv1.DeclareSchemaRequest{{Spec: lease.Table, Columns: &tampv1.TableSpec{FormatOptions: `{"sort_by":["k"],"columns":{"k":"INT64","typo":"INT64"}}`}}},
+	})
+	check(t, err)
+	text, err := os.ReadFile(file.Name())
+	check(t, err)
+	for _, part := range []string{"call=DeclareSchema", "credential=writer table=events", "typo", "credential=writer outcome=VERDICT_KIND_COMMITTED"} {
+		if !strings.Contains(string(text), part) {
+			t.Errorf("the log lacks %q:\n%s", part, text)
+		}
+	}
+}
+
 func TestARebuildThatLosesRowsNeedsAnAdminAndIsLoggedWhicheverCallCarriesIt(t *testing.T) {
 	t.Parallel()
 	file, err := os.Create(filepath.Join(t.TempDir(), "log"))

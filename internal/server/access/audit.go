@@ -30,7 +30,7 @@ const (
 // leaves no change without one, and again with the outcome. A nil Change records nothing.
 type Change struct {
 	log   slog.Handler
-	by    string // Only for a replacement.
+	by    string // Only for a commit.
 	asked atomic.Bool
 }
 
@@ -70,8 +70,13 @@ func (c *Change) answer(caller Caller, err error) {
 
 type keyringKey struct{}
 
-// RecordReplacement logs a commit that replaces cells, or a lost file by other rows, whichever call carries it. It returns nil if the node is not secured.
-func RecordReplacement(ctx context.Context, commit *tampv1.CommitRequest, table func() string) *Change {
+// ChangesTable reports whether a commit does more than add rows: it replaces cells, gives a lost file other rows, or changes columns.
+func ChangesTable(commit *tampv1.CommitRequest) bool {
+	return commit.GetReplace() != nil || commit.GetRebuild() == tampv1.Rebuild_REBUILD_INEXACT || len(commit.GetDeclare()) > 0
+}
+
+// RecordCommit logs a commit that changes its table, whichever call carries it. It returns nil if the node is not secured.
+func RecordCommit(ctx context.Context, commit *tampv1.CommitRequest, table func() string) *Change {
 	k, secured := ctx.Value(keyringKey{}).(*Keyring)
 	if !secured {
 		return nil
@@ -82,17 +87,20 @@ func RecordReplacement(ctx context.Context, commit *tampv1.CommitRequest, table 
 			rows += f.GetRows()
 		}
 	}
-	call, request := "ReplaceCells", commit.Replace.ProtoReflect()
-	if commit.Replace == nil {
-		call, request = "RebuildInexactly", (&tampv1.CommitRequest{Replaces: commit.Replaces}).ProtoReflect()
+	call := "DeclareSchema"
+	if commit.Replace != nil {
+		call = "ReplaceCells"
+	} else if commit.Rebuild == tampv1.Rebuild_REBUILD_INEXACT {
+		call = "RebuildInexactly"
 	}
+	request := &tampv1.CommitRequest{Replace: commit.Replace, Replaces: commit.Replaces, Declare: commit.Declare}
 	c := k.newChange(ctx, call)
 	c.by = CallerOf(ctx).Name
-	c.write("change asked", "credential", c.by, "table", table(), "new_rows", rows, "request", string(appendMessage(nil, request)))
+	c.write("change asked", "credential", c.by, "table", table(), "new_rows", rows, "request", string(appendMessage(nil, request.ProtoReflect())))
 	return c
 }
 
-// Answered logs the verdict or the refusal of a replacement. With neither, its outcome is unknown, and nothing is logged.
+// Answered logs the verdict or the refusal of such a commit. With neither, its outcome is unknown, and nothing is logged.
 func (c *Change) Answered(verdict *tampv1.Verdict, refusal *tampv1.Refusal) {
 	switch {
 	case c == nil:

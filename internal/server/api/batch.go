@@ -65,7 +65,7 @@ func (s *Service) Batch(ctx context.Context, req *tampv1.BatchRequest) (*tampv1.
 			leases = append(leases, call)
 		default:
 			others = append(others, call)
-			if change := s.recordReplacement(ctx, c); change != nil {
+			if change := s.recordCommit(ctx, c); change != nil {
 				changes[i] = change
 			}
 		}

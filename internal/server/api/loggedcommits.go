@@ -10,21 +10,21 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// A replacement waits this long for its table's name. Its record has the table's id, or the lost file's path, in any case.
+// A commit that is logged waits this long for its table's name. Its record has the request in any case.
 const namePatience = 50 * time.Millisecond
 
-// recordReplacement logs who asks for a commit that replaces cells or rebuilds a file inexactly, since those remove rows as a drop does.
+// recordCommit logs who asks for a commit that changes its table.
 // It returns nil for any other call, and on a node that is not secured.
-func (s *Service) recordReplacement(ctx context.Context, c *tampv1.Call) *access.Change {
+func (s *Service) recordCommit(ctx context.Context, c *tampv1.Call) *access.Change {
 	commit := c.GetCommit()
-	if commit.GetReplace() == nil && commit.GetRebuild() != tampv1.Rebuild_REBUILD_INEXACT {
+	if !access.ChangesTable(commit) {
 		return nil
 	}
-	return access.RecordReplacement(ctx, commit, func() (name string) {
+	return access.RecordCommit(ctx, commit, func() (name string) {
 		ctx, cancel := context.WithTimeout(ctx, namePatience)
 		defer cancel()
 		_ = s.node.Inspect(ctx, commit.GetToken().GetShard(), func(state *catalog.Reader) {
-			if t := state.PeekTable(tableOfReplacement(commit, state.Settings().GetRoot())); t != nil {
+			if t := state.PeekTable(tableOfCommit(commit, state.Settings().GetRoot())); t != nil {
 				name = t.Spec().GetName()
 			}
 		})
@@ -32,8 +32,8 @@ func (s *Service) recordReplacement(ctx context.Context, c *tampv1.Call) *access
 	})
 }
 
-// tableOfReplacement returns 0 for a malformed commit. A rebuild names its table only in its new file's path.
-func tableOfReplacement(commit *tampv1.CommitRequest, root string) catalog.TableID {
+// tableOfCommit returns 0 for a malformed commit. Only a replacement names its table outside its files' paths.
+func tableOfCommit(commit *tampv1.CommitRequest, root string) catalog.TableID {
 	if commit.Replace != nil || len(commit.Runs) == 0 || len(commit.Runs[0].GetFiles()) == 0 {
 		return catalog.TableID(commit.Replace.GetTableId())
 	}

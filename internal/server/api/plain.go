@@ -63,7 +63,7 @@ func (s *Service) call(ctx context.Context, c *tampv1.Call) (*tampv1.Answer, err
 	if c.GetPoll() == nil && s.node.HasLost(call.Shard) {
 		return nil, errLost(call.Shard)
 	}
-	change := s.recordReplacement(ctx, c)
+	change := s.recordCommit(ctx, c)
 	outcomes, err := s.exchange(ctx, ownerOf(ctx), []door.Call{call})
 	if err != nil {
 		return nil, err

@@ -59,7 +59,7 @@ type session struct {
 
 	mu   sync.Mutex
 	open idset.Set // The calls at the door.
-	// weights has those that are polls, ask for leases, replace cells or are large. Any other counts as one call of no size.
+	// weights has those that are polls, ask for leases, are logged or are large. Any other counts as one call of no size.
 	weights map[uint64]weight
 	load    load
 	queued  queue
@@ -72,7 +72,7 @@ type session struct {
 type weight struct {
 	bytes       int32
 	poll, lease bool
-	change      *access.Change // Set if it replaces cells.
+	change      *access.Change // Set if it is a commit that changes its table.
 }
 
 func weightOf(c *tampv1.Call, cmd *wire.Command, bytes int) weight {
@@ -173,7 +173,7 @@ func (se *session) receive() (req request, err error) {
 			req.refused = append(req.refused, &tampv1.Answer{Id: c.Id, Refusal: refusal})
 		} else {
 			w := weightOf(c, call.Command, bytes)
-			w.change = se.service.recordReplacement(se.stream.Context(), c)
+			w.change = se.service.recordCommit(se.stream.Context(), c)
 			req.calls = append(req.calls, checkedCall{call, w})
 		}
 		return nil
