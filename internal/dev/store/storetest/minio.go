@@ -11,7 +11,6 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
-	"github.com/quarrystone/tamp/internal/dev/port"
 	"github.com/quarrystone/tamp/internal/dev/store"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -38,11 +37,7 @@ func StartErasureCodedMinIO(t testing.TB, drives int) *Server {
 
 func startMinIO(t testing.TB, dir, drives string) *Server {
 	t.Helper()
-	address, held, err := port.Hold(0)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer held.Close()
+	address := holdPort(t)
 	s := &Server{Dir: dir, Store: &tampv1.Store{Endpoint: "http://" + address, Region: store.Region, Bucket: Bucket}}
 	s.cmd = exec.CommandContext(context.Background(), "minio", "server", "--quiet", "--certs-dir", t.TempDir(), "--address", address, drives)
 	s.cmd.Env = append(os.Environ(), "MINIO_ROOT_USER="+AccessKey, "MINIO_ROOT_PASSWORD="+SecretKey,

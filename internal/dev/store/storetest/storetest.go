@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quarrystone/tamp/internal/dev/port"
 	"github.com/quarrystone/tamp/internal/dev/store"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -23,7 +24,7 @@ const (
 	Bucket    = "bucket"
 )
 
-const dirVariable, plainVariable = "TAMP_STORETEST_DIR", "TAMP_STORETEST_PLAIN"
+const dirVariable, plainVariable, addressVariable = "TAMP_STORETEST_DIR", "TAMP_STORETEST_PLAIN", "TAMP_STORETEST_ADDRESS"
 
 func init() {
 	dir := os.Getenv(dirVariable)
@@ -36,7 +37,7 @@ func init() {
 		os.Exit(0)
 	}()
 	fmt.Fprintln(os.Stderr, store.Run(context.Background(), store.Config{
-		Dir: dir, Listen: "127.0.0.1:0", Bucket: Bucket, AccessKey: AccessKey, SecretKey: SecretKey,
+		Dir: dir, Listen: os.Getenv(addressVariable), Bucket: Bucket, AccessKey: AccessKey, SecretKey: SecretKey,
 		PlainFiles: os.Getenv(plainVariable) == "true",
 		Ready:      func(address string) { fmt.Println(address) },
 	}))
@@ -75,7 +76,7 @@ func start(t testing.TB, dir string, plain bool) *Server {
 		t.Fatal(err)
 	}
 	s := &Server{Dir: dir, cmd: exec.CommandContext(context.Background(), self)}
-	s.cmd.Env = append(os.Environ(), dirVariable+"="+dir, fmt.Sprint(plainVariable, "=", plain))
+	s.cmd.Env = append(os.Environ(), dirVariable+"="+dir, fmt.Sprint(plainVariable, "=", plain), addressVariable+"="+holdPort(t))
 	s.cmd.Stderr = os.Stderr
 	if _, err := s.cmd.StdinPipe(); err != nil {
 		t.Fatal(err)
@@ -94,6 +95,18 @@ func start(t testing.TB, dir string, plain bool) *Server {
 	}
 	s.Store = &tampv1.Store{Endpoint: "http://" + strings.TrimSpace(address), Region: store.Region, Bucket: Bucket}
 	return s
+}
+
+// holdPort keeps a port until the test ends. All these stores have the same keys and bucket, so the client of one that
+// was killed must not find another test's at its address.
+func holdPort(t testing.TB) string {
+	t.Helper()
+	address, held, err := port.Hold(0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = held.Close() })
+	return address
 }
 
 // Kill ends the store as a crash would.
