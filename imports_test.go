@@ -30,7 +30,7 @@ var core = map[string][]string{
 	"internal/core/queue":        {"internal/core/intact", "internal/core/prefetch", "internal/core/runstore", "internal/core/segment", "internal/core/pager"},
 	"internal/core/garbage":      {"internal/core/intact", "internal/core/runstore", "internal/core/pager", "internal/core/queue"},
 	"internal/core/packset":      {"internal/core/intact"},
-	"internal/core/ancestry":     {},
+	"internal/core/ancestry":     {"internal/core/rules"},
 	"internal/core/cluster":      {},
 	"internal/core/fileset":      {},
 	"internal/core/predicate":    {},

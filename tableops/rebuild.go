@@ -23,7 +23,6 @@ import (
 	"github.com/quarrystone/tamp/internal/builtin"
 	"github.com/quarrystone/tamp/internal/core/ancestry"
 	"github.com/quarrystone/tamp/internal/core/rules"
-	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 	"github.com/quarrystone/tamp/worker"
@@ -38,6 +37,8 @@ type RebuildOptions struct {
 	DryRun bool
 	// AcceptDataLoss lets the merge of the surviving ancestors take a file's place although its rows differ.
 	// In a newest-wins table, a key whose last write is lost then shows an older value. It needs an admin's credential.
+	// It also accepts a file whose rows all match, if the order of those with equal keys is a guess.
+	// Before it takes either, Rebuild pauses the table's deleting, so the ancestors stay until an operator resumes that.
 	AcceptDataLoss bool
 	// UndoDeletions lets AcceptDataLoss go on in a table from which rows have been deleted, although they may come back.
 	UndoDeletions bool
@@ -57,12 +58,21 @@ type RebuiltFile struct {
 	Removed bool
 	// Exact is set if New has just the rows of Old.
 	Exact bool
+	// OrderGuessed is set if all the rows were found, but nothing shows that those with equal keys are in their old order.
+	OrderGuessed bool
 	// Obstacle says why the file could not be rebuilt exactly. It is "" if it was, or in a dry run if nothing is seen to prevent it.
 	Obstacle string
 	// Refused is set if AcceptDataLoss alone would not change that.
 	Refused bool
 	// Survivors are the paths of the ancestors that are in the store, and Lost those of the ancestors whose rows are nowhere.
 	Survivors, Lost []string
+	// Damaged are the ancestors that are in the store with other rows than they had. They count as missing.
+	Damaged []string
+	// Unnamed counts further lost ancestors, which Tamp had deleted and no longer names.
+	Unnamed int
+	// Unlinked are files that a backup keeps. The lost file may descend from them through merges that Tamp no longer records,
+	// so they may have rows that New lacks.
+	Unlinked []string
 	// Ingests are the commits of producers that match a file which has no ancestors. A replay of one takes the file's place.
 	Ingests []*tampv1.PastIngest
 	// Stretches are the commits with offsets that wrote the lost files. Only a replay of the very same offsets can stand in for those.
@@ -108,7 +118,7 @@ func (c Cluster) Rebuild(ctx context.Context, o RebuildOptions) (report []Rebuil
 		return nil
 	})
 	if err == nil {
-		err = noteSharedKeys(ctx, conn, table, jobs)
+		err = noteCells(ctx, conn, table, jobs)
 	}
 	if err != nil {
 		return nil, err
@@ -135,13 +145,28 @@ func rebuildAll(ctx context.Context, jobs []*rebuild) (report []RebuiltFile, err
 	}
 	each(func(job *rebuild) error { return job.run(ctx) })
 	numbers := deletionNumbers(jobs)
-	each(func(job *rebuild) error { return job.settle(ctx, numbers) })
+	// One file's result may be what another's refusal waits for.
+	for before := -1; before < countMended(jobs); {
+		before = countMended(jobs)
+		each(func(job *rebuild) error { return job.settle(ctx, numbers) })
+	}
 	for _, job := range jobs {
-		if err == nil || job.New != nil || job.Removed {
+		if err == nil || job.isMended() {
 			report = append(report, job.RebuiltFile)
 		}
 	}
 	return report, err
+}
+
+func (r *rebuild) isMended() bool { return r.New != nil || r.Removed }
+
+func countMended(jobs []*rebuild) (n int) {
+	for _, job := range jobs {
+		if job.isMended() {
+			n++
+		}
+	}
+	return n
 }
 
 // A rebuild is the job for one file.
@@ -154,12 +179,17 @@ type rebuild struct {
 	table   *tampv1.Table
 	cell    *tampv1.Run
 	format  format.Format
-	// neighbours are the live files that may have gone on with the lost one's first or last key, among all those of its cell.
-	neighbours, cellFiles []liveFile
+	// cellFiles are the live files of its cell, and position is that of its own run.
+	cellFiles []liveFile
+	position  uint64
 	// traced is the lost file's history. unmatched is the plan of its ancestors, if they have given no match.
 	traced    *tampv1.FileTrace
 	unmatched *ancestry.Plan
-	// found has the ancestors that were looked for. Nil stands for one that is not in the store.
+	// unordered has given all the rows, in an order that is a guess.
+	unordered *recipe
+	// marks has those of the files that the trace names, by path.
+	marks map[string]uint32
+	// found has the ancestors that were looked for. Nil stands for one that is not in the store, or is damaged.
 	found map[string]*tampv1.File
 	// standIns has, by a lost ancestor's path, that of the spare which is found in its place.
 	standIns  map[string]string
@@ -172,14 +202,14 @@ func (r *rebuild) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.traced = trace
+	r.traced, r.marks = trace, marksIn(trace)
 	plan, err := r.plan(ctx, trace, ancestry.Plain)
 	if err != nil {
 		return err
 	}
 	var notBuiltIn error
 	if r.format, notBuiltIn = builtin.Of(r.table.Spec); notBuiltIn == nil && !r.DryRun {
-		if err := r.findByMarks(ctx, trace, plan); err != nil {
+		if err := r.findByMarks(ctx, plan); err != nil {
 			return err
 		}
 		if plan, err = r.plan(ctx, trace, ancestry.Plain); err != nil {
@@ -191,27 +221,34 @@ func (r *rebuild) run(ctx context.Context) error {
 	r.Stretches, r.StretchesGuessed = stretchesOf(plan.Lost, trace)
 	r.Survivors = slices.DeleteFunc(slices.Concat(plan.Inputs, plan.SetAside), func(path string) bool { return r.standIns[path] != "" })
 	if len(trace.Merges) > 0 {
-		r.Lost = plan.Lost
+		r.Lost = plan.NamedLost()
+		r.Unnamed = len(plan.Lost) - len(r.Lost)
 	}
-	switch {
-	case len(trace.Merges) == 0:
-		r.Obstacle = "Tamp has no file that it was merged from"
-	case notBuiltIn != nil:
-		r.Obstacle = "its format is not built in, so Tamp cannot merge its ancestors"
-	case len(r.Survivors)+len(r.standIns) == 0:
-		r.Obstacle = "all the files that it was merged from are lost too"
-	case r.DryRun:
-		r.Obstacle = r.lostAncestors()
+	if r.Obstacle = r.outlook(plan).Hopeless(); r.Obstacle == "" && r.DryRun {
+		r.Obstacle = r.outlook(plan).Doubt()
 	}
 	if notBuiltIn != nil || r.DryRun {
 		return nil
 	}
 	// The lost ancestors may have no row that the file kept, so it is worth a try even without them.
-	if err := r.search(ctx, trace, plan); err != nil || r.New != nil || r.Obstacle != "" {
+	if err := r.search(ctx, trace, plan); err != nil || r.New != nil {
 		return err
+	}
+	if r.unordered != nil {
+		return r.settleOrder(ctx)
+	}
+	if r.Obstacle != "" {
+		return nil
 	}
 	r.unmatched = &plan
 	return nil
+}
+
+func (r *rebuild) outlook(plan ancestry.Plan) ancestry.Case {
+	return ancestry.Case{
+		Spec: r.table.Spec, Trace: r.traced, Plan: plan,
+		HasDigest: r.Old.Digest != nil || r.Old.ColumnDigest != nil, NamesDeletions: len(r.deletions) > 0, HasTransform: r.Transform != nil,
+	}
 }
 
 // Only tests ask for smaller answers than the default.
@@ -265,13 +302,6 @@ func (r *rebuild) newestWins() bool {
 	return r.table.Spec.MergeRule == tampv1.MergeRule_MERGE_RULE_NEWEST_WINS
 }
 
-func (r *rebuild) lostAncestors() string {
-	if len(r.Lost) == 0 {
-		return ""
-	}
-	return fmt.Sprintf("the store also lacks %s that it was merged from", words.Plural(len(r.Lost), "file"))
-}
-
 // plan looks in the store for the ancestors that it needs, a generation at a time. It takes one that it has not yet
 // looked for to be there, so it plans again until none of those is left.
 func (r *rebuild) plan(ctx context.Context, trace *tampv1.FileTrace, reading ancestry.Reading) (ancestry.Plan, error) {
@@ -313,17 +343,22 @@ func (r *rebuild) lookFor(ctx context.Context, paths []string) error {
 		return err
 	}
 	for i, path := range paths {
-		r.found[path] = files[i]
+		if r.found[path] = files[i]; r.spares.isDamaged(path, r.marks[path]) {
+			r.found[path], r.Damaged = nil, append(r.Damaged, path)
+		}
 	}
 	return nil
 }
 
 // describe reads an ancestor's row count and key range from the file, since the catalog keeps only its name.
-// It returns nil if the file is missing or damaged.
+// It returns nil if the file is missing or cannot be read. Of a spare, and in a dry run, it reads only the footer.
 func (r *rebuild) describe(ctx context.Context, path string) (*tampv1.File, error) {
 	size, err := r.store.Stat(ctx, path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
+	}
+	if _, isTraced := r.marks[path]; isTraced && err == nil && canInspect(r.table.Spec) && (!r.DryRun || r.Contents) {
+		return r.spares.readWhole(ctx, path, uint64(size))
 	}
 	if err != nil || !canInspect(r.table.Spec) {
 		return &tampv1.File{Path: path}, err
@@ -354,8 +389,10 @@ func (r *rebuild) inRange(paths []string) []string {
 	})
 }
 
-func (r *rebuild) keys() format.KeyRange {
-	return format.KeyRange{Min: r.Old.MinKey, Max: append([]byte{}, r.Old.MaxKey...)}
+func (r *rebuild) keys() format.KeyRange { return keysOf(r.Old) }
+
+func keysOf(f *tampv1.File) format.KeyRange {
+	return format.KeyRange{Min: f.MinKey, Max: append([]byte{}, f.MaxKey...)}
 }
 
 // try merges by a recipe, and commits the result if that has the lost file's rows.
@@ -376,6 +413,10 @@ func (r *rebuild) try(ctx context.Context, how recipe) error {
 	if err != nil || !hasSameRows(r.Old, file) {
 		return err
 	}
+	if known, err := r.isOrderKnown(ctx, how, file); err != nil || !known {
+		r.unordered = cmp.Or(r.unordered, &how)
+		return err
+	}
 	return r.commit(ctx, ingest, file, how.spares)
 }
 
@@ -384,6 +425,11 @@ func (r *rebuild) commit(ctx context.Context, ingest *client.Ingest, file *tampv
 	exact, kind := hasSameRows(r.Old, file), tampv1.Rebuild_REBUILD_EXACT
 	if !exact {
 		kind = tampv1.Rebuild_REBUILD_INEXACT
+	}
+	if !exact || r.OrderGuessed {
+		if err := r.keepAncestors(ctx); err != nil {
+			return err
+		}
 	}
 	committing, cancel := r.conn.Bound(ctx)
 	defer cancel()
@@ -428,9 +474,18 @@ func (r *rebuild) produce(ctx context.Context, ingest *client.Ingest, how recipe
 	return file, nil
 }
 
-// merge returns the rows of the inputs that lie in the lost file's range, as one file, or nil if there are none.
-// The rows on either side go to other outputs, which are never committed.
+// merge is mergeInRange, less any rows of its first and last keys that the lost file's digest shows to be other files'.
 func (r *rebuild) merge(ctx context.Context, ingest *client.Ingest, step string, how recipe, dropTombstones bool) (*tampv1.File, error) {
+	file, err := r.mergeInRange(ctx, ingest, step, how, dropTombstones)
+	if file == nil {
+		return nil, err
+	}
+	return r.excerptOf(ctx, ingest, step, file)
+}
+
+// mergeInRange returns the rows of the inputs that lie in the lost file's range, as one file, or nil if there are none.
+// The rows on either side go to other outputs, which are never committed.
+func (r *rebuild) mergeInRange(ctx context.Context, ingest *client.Ingest, step string, how recipe, dropTombstones bool) (*tampv1.File, error) {
 	if len(how.inputs) == 0 {
 		return nil, nil
 	}
@@ -444,7 +499,7 @@ func (r *rebuild) merge(ctx context.Context, ingest *client.Ingest, step string,
 	if len(files) > 1 {
 		return nil, fmt.Errorf("the merge of its ancestors gave %d files, and only one can take its place", len(files))
 	}
-	return r.excerptOf(ctx, ingest, step, files[0])
+	return files[0], nil
 }
 
 // mergeAs does a job on some files that were found, each as a run of its own. Its outputs end only at the job's cut keys.
@@ -469,10 +524,13 @@ func hasSameRows(old, file *tampv1.File) bool {
 	if file == nil {
 		return false
 	}
-	hasSameBytes := old.Checksum != nil && file.Checksum != nil && *old.Checksum == *file.Checksum && old.Bytes == file.Bytes
-	isCopy := hasSameBytes && file.Digest == nil && file.ColumnDigest == nil
+	isCopy := hasSameBytes(old, file) && file.Digest == nil && file.ColumnDigest == nil
 	return (old.Digest != nil && file.Digest != nil || old.ColumnDigest != nil && file.ColumnDigest != nil || isCopy) &&
 		format.CheckFile(old, file) == nil && bytes.Equal(old.MinKey, file.MinKey) && bytes.Equal(old.MaxKey, file.MaxKey)
+}
+
+func hasSameBytes(a, b *tampv1.File) bool {
+	return a.Checksum != nil && b.Checksum != nil && *a.Checksum == *b.Checksum && a.Bytes == b.Bytes
 }
 
 // A watchedReader remembers that the store did not serve.

@@ -230,5 +230,8 @@ func TestConsentBringsBackNoRowThatWasDeletedFromASibling(t *testing.T) {
 	lose(liveFiles(t, table)[0])
 	lose(ingests[1])
 	report := must(startCluster().Rebuild(t.Context(), tableops.RebuildOptions{Table: table, AcceptDataLoss: true, Deleted: deleted[:1]}))
-	wantRefusal(t, report, "another output of their merge")
+	// Only the lost file's rows of the second ingest are gone.
+	if want := 8000 - 2 - (report[0].Old.Rows - 999); report[0].New.GetRows() != 999 || must(c.GetTable(t.Context(), table)).Rows != want {
+		t.Fatalf("the table has not %d rows, and the rebuild reports %+v", want, report)
+	}
 }

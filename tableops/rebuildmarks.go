@@ -19,19 +19,62 @@ import (
 
 // From level 5, the record of a merge has a mark of each input's rows. So the spare that has a lost input's rows is found by
 // reading each spare once, however many there are, and in whatever order their producers replayed them.
+//
+// The mark also shows whether an ancestor is damaged. One that is counts as lost, so a spare may stand in for it too.
 
-// findByMarks has spares stand in for a plan's lost ancestors.
-func (r *rebuild) findByMarks(ctx context.Context, trace *tampv1.FileTrace, plan ancestry.Plan) error {
-	lost := map[string]bool{}
-	for _, path := range plan.Lost {
-		lost[path] = true
-	}
+// marksIn returns the mark, or 0, of each file that a trace names.
+func marksIn(trace *tampv1.FileTrace) map[string]uint32 {
 	marks := map[string]uint32{}
 	for _, merge := range trace.Merges {
 		for i, path := range merge.Inputs {
-			if lost[path] && merge.MarkOfInput(i) != 0 {
-				marks[path] = merge.MarkOfInput(i)
+			marks[path] = merge.MarkOfInput(i)
+		}
+		for _, output := range merge.Outputs {
+			for i, path := range output.Paths {
+				marks[path] = output.Marks[i]
 			}
+		}
+	}
+	return marks
+}
+
+// readWhole describes an ancestor, or returns nil if it cannot be read. It reads each once, however many lost files descend from it.
+func (s *spares) readWhole(ctx context.Context, path string, size uint64) (*tampv1.File, error) {
+	known, has := s.ancestors.Load(path)
+	if !has {
+		file, err := s.readRows(ctx, &tampv1.File{Path: path, Bytes: size}, func(*format.Row) {})
+		if err != nil && !errors.As(err, new(*worker.BadInputError)) {
+			return nil, err
+		}
+		known, _ = s.ancestors.LoadOrStore(path, file)
+	}
+	return asInput(known.(*tampv1.File)), nil
+}
+
+// isDamaged reports whether an ancestor that was read whole has other rows than a mark stands for, or none that can be read.
+func (s *spares) isDamaged(path string, mark uint32) bool {
+	known, has := s.ancestors.Load(path)
+	if !has {
+		return false
+	}
+	file := known.(*tampv1.File)
+	return file == nil || mark != 0 && !slices.Contains(marksOf(file), mark)
+}
+
+// asInput leaves out a file's digests, which a merge could not compare after a change of the table's columns. The file may be nil.
+func asInput(f *tampv1.File) *tampv1.File {
+	if f == nil {
+		return nil
+	}
+	return &tampv1.File{Path: f.Path, Bytes: f.Bytes, Rows: f.Rows, MinKey: f.MinKey, MaxKey: f.MaxKey, Checksum: f.Checksum}
+}
+
+// findByMarks has spares stand in for a plan's lost ancestors.
+func (r *rebuild) findByMarks(ctx context.Context, plan ancestry.Plan) error {
+	marks := map[string]uint32{}
+	for _, path := range plan.Lost {
+		if r.marks[path] != 0 {
+			marks[path] = r.marks[path]
 		}
 	}
 	if len(marks) == 0 {
@@ -79,7 +122,7 @@ func (s *spares) readMarks(ctx context.Context, paths []string) error {
 			mu.Lock()
 			defer mu.Unlock()
 			for _, mark := range marksOf(file) {
-				s.byMark[mark] = &tampv1.File{Path: path, Bytes: file.Bytes, Rows: file.Rows, MinKey: file.MinKey, MaxKey: file.MaxKey}
+				s.byMark[mark] = asInput(file)
 			}
 			return nil
 		})

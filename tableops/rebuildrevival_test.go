@@ -1,13 +1,11 @@
 package tableops_test
 
 import (
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/quarrystone/tamp/internal/proof/known"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/tableops"
 )
@@ -78,15 +76,9 @@ func TestAnInexactRebuildKeepsARowThatAnUnrelatedFileHasToo(t *testing.T) {
 	}
 }
 
-// An exact rebuild gives the sibling a name that no record of the merge has, just as merging it onward does.
-func TestKnownBugAnInexactRebuildDropsARowThatAnUnrelatedFileHasTooOnceASiblingIsReplaced(t *testing.T) {
-	var wrong error
-	switch copies := copiesOfARowWrittenTwice(t, func(table string, sibling *tampv1.File) { lose(sibling); requireRebuilt(t, table, 1) }); copies {
-	case 1:
-		wrong = errors.New("a row was written twice, and both copies survive, but the table has it once")
-	case 2:
-	default:
-		t.Fatalf("the table has the row %d times", copies)
+// An exact rebuild gives the sibling a name that no record of the merge has.
+func TestAnInexactRebuildKeepsARowThatAnUnrelatedFileHasTooOnceASiblingIsReplaced(t *testing.T) {
+	if copies := copiesOfARowWrittenTwice(t, func(table string, sibling *tampv1.File) { lose(sibling); requireRebuilt(t, table, 1) }); copies != 2 {
+		t.Errorf("the table has the row %d times", copies)
 	}
-	known.Bug(t, wrong)
 }

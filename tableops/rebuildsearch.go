@@ -27,6 +27,8 @@ type recipe struct {
 	// Those of the inputs that no table lists.
 	spares  []string
 	rewrite *tampv1.Rewrite
+	// inOrder is set if the records show that rows with equal keys come in this order. See rebuildorder.go.
+	inOrder bool
 }
 
 // A search commits the first result that matches the lost file.
@@ -42,7 +44,7 @@ func (r *rebuild) search(ctx context.Context, trace *tampv1.FileTrace, plain anc
 	s := &search{rebuild: r, tried: map[string]bool{}}
 	for _, kind := range []func(){
 		func() { s.tryAtOnce(ctx, trace, plain) },
-		func() { s.tryEachMergeAgain(ctx, trace) },
+		func() { s.tryEachMergeAgain(ctx) },
 		func() { s.tryOrders(ctx, trace) },
 		func() { s.tryDeletions(ctx, r.inRange(plain.Inputs), nil) },
 		func() { s.trySpares(ctx, plain) },
@@ -58,7 +60,7 @@ func (s *search) goesOn() bool { return s.left > 0 && s.New == nil && s.err == n
 
 // tryOnce reports whether the search goes on.
 func (s *search) tryOnce(ctx context.Context, how recipe) bool {
-	if key := strings.Join(how.inputs, "\x00") + how.rewrite.String(); len(how.inputs) > 0 && !s.tried[key] {
+	if key := strings.Join(how.inputs, "\x00") + fmt.Sprint(how.rewrite, how.inOrder); len(how.inputs) > 0 && !s.tried[key] {
 		s.tried[key], s.left = true, s.left-1
 		s.err = s.try(ctx, how)
 		if _, isBad := errors.AsType[*worker.BadInputError](s.err); isBad {
@@ -71,7 +73,7 @@ func (s *search) tryOnce(ctx context.Context, how recipe) bool {
 // tryAtOnce merges all the survivors, unless the lost file's own merge is known to have done more than that.
 func (s *search) tryAtOnce(ctx context.Context, trace *tampv1.FileTrace, plain ancestry.Plan) {
 	if making := ancestry.Makers(trace)(s.Old.Path).GetMaking(); making.GetFold() == nil && !making.GetDeletedRows() {
-		s.tryOnce(ctx, recipe{inputs: s.inRange(plain.Inputs)})
+		s.tryOnce(ctx, recipe{inputs: s.inRange(plain.Inputs), inOrder: len(plain.Opened) == 1 && !plain.OrderGuessed})
 	}
 }
 
@@ -81,7 +83,7 @@ func (s *search) tryOrders(ctx context.Context, trace *tampv1.FileTrace) {
 		for _, reading := range []ancestry.Reading{ancestry.Plain, ancestry.WithDeadEnds, ancestry.KeysWrittenAgain} {
 			var plan ancestry.Plan
 			// In an append-only table, the order changes no digest, unless it decides which of a key's files has a row.
-			if plan, s.err = s.plan(ctx, guess, reading); s.err != nil || !s.tryOnce(ctx, recipe{inputs: s.inRange(plan.Inputs)}) || !s.newestWins() && len(s.neighbours) == 0 {
+			if plan, s.err = s.plan(ctx, guess, reading); s.err != nil || !s.tryOnce(ctx, recipe{inputs: s.inRange(plan.Inputs)}) || !s.newestWins() && len(s.neighbours()) == 0 {
 				return
 			}
 		}
@@ -94,7 +96,7 @@ func (s *search) tryOrders(ctx context.Context, trace *tampv1.FileTrace) {
 // tryDeletions repeats the deletions that the caller has named.
 func (s *search) tryDeletions(ctx context.Context, inputs, spares []string) {
 	for _, rewrite := range s.deletionsFrom(len(inputs)) {
-		if !s.tryOnce(ctx, recipe{inputs, spares, rewrite}) {
+		if !s.tryOnce(ctx, recipe{inputs: inputs, spares: spares, rewrite: rewrite}) {
 			return
 		}
 	}
@@ -112,12 +114,58 @@ func (s *search) deletionsFrom(inputs int) (rewrites []*tampv1.Rewrite) {
 		for _, chosen := range choices {
 			rewrite := &tampv1.Rewrite{}
 			for _, d := range chosen {
-				rewrite.Deletes = append(rewrite.Deletes, &tampv1.RowFilter{Through: uint64(through), Keys: d.Keys, Condition: d.Condition})
+				rewrite.Deletes = append(rewrite.Deletes, covering(d, through))
 			}
 			rewrites = append(rewrites, rewrite)
 		}
 	}
+	// Each may also have covered more inputs than the one before.
+	for ends := range combinations(numbersBelow(inputs+len(s.deletions)-1), len(s.deletions)) {
+		if len(s.deletions) < 2 || len(rewrites) >= maxTries {
+			break
+		}
+		rewrite := &tampv1.Rewrite{}
+		for i, d := range s.deletions {
+			rewrite.Deletes = append(rewrite.Deletes, covering(d, ends[i]-i+1))
+		}
+		rewrites = append(rewrites, rewrite)
+	}
 	return rewrites
+}
+
+// deletionsLike returns the ways in which the named deletions may be those that a merge's record has, each covering what that did.
+func (s *search) deletionsLike(merge *tampv1.PastMerge, inputs stepInputs) (rewrites []*tampv1.Rewrite) {
+	past := merge.GetMaking().GetDeletions()
+	size := min(len(past), len(s.deletions))
+	for recorded := range combinations(past, size) {
+		for named := range combinations(s.deletions, size) {
+			if size == 0 || len(rewrites) == maxTries/2 {
+				return rewrites
+			}
+			rewrite := &tampv1.Rewrite{}
+			for i, d := range named {
+				if through := inputs.among(recorded[i].CoveredInputs); through > 0 {
+					rewrite.Deletes = append(rewrite.Deletes, covering(d, through))
+				}
+			}
+			if len(rewrite.Deletes) > 0 {
+				rewrites = append(rewrites, rewrite)
+			}
+		}
+	}
+	return rewrites
+}
+
+// covering returns a deletion that covers the first inputs of a job.
+func covering(d *tampv1.RowFilter, inputs int) *tampv1.RowFilter {
+	return &tampv1.RowFilter{Through: uint64(inputs), Keys: d.Keys, Condition: d.Condition}
+}
+
+func numbersBelow(n int) (numbers []int) {
+	for i := range n {
+		numbers = append(numbers, i)
+	}
+	return numbers
 }
 
 // filtersOf checks some deletions against a table's columns.

@@ -3,7 +3,7 @@ package tableops
 import (
 	"bytes"
 	"context"
-	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -13,17 +13,28 @@ import (
 )
 
 // A merge may end a file within a key. The ancestors' rows in that file's range of keys then include some of its neighbour's.
-// An exact rebuild finds the lost rows among them by their digest. For an inexact one, see rebuildneighbours.go.
+// An exact rebuild finds the lost rows among them by their digest. For an inexact one, see rebuildsiblings.go.
 
 // A liveFile has a job if it is lost too.
 type liveFile struct {
 	*tampv1.File
-	job *rebuild
+	position uint64
+	job      *rebuild
 }
 
-// noteSharedKeys gives each job the other live files of its cell that end with its file's first key, or begin with its last.
-func noteSharedKeys(ctx context.Context, conn *connection, table *tampv1.Table, jobs []*rebuild) error {
-	if len(jobs) == 0 || !table.GetSpec().SplitsKeys() {
+// now returns the file that is in its place, or nil if that has been removed.
+func (f liveFile) now() *tampv1.File {
+	if f.job != nil && f.job.isMended() {
+		return f.job.New
+	}
+	return f.File
+}
+
+func (f liveFile) isLost() bool { return f.job != nil && !f.job.isMended() }
+
+// noteCells gives each job the live files of its cell.
+func noteCells(ctx context.Context, conn *connection, table *tampv1.Table, jobs []*rebuild) error {
+	if len(jobs) == 0 {
 		return nil
 	}
 	byCell, byPath := map[cellKey][]liveFile{}, map[string]*rebuild{}
@@ -34,20 +45,24 @@ func noteSharedKeys(ctx context.Context, conn *connection, table *tampv1.Table, 
 		cell := cellKey{run.Partition, run.Window}
 		if _, wanted := byCell[cell]; wanted {
 			for _, f := range run.Files {
-				byCell[cell] = append(byCell[cell], liveFile{proto.CloneOf(f), byPath[f.Path]})
+				if byCell[cell] = append(byCell[cell], liveFile{proto.CloneOf(f), run.Position, byPath[f.Path]}); byPath[f.Path] != nil {
+					byPath[f.Path].position = run.Position
+				}
 			}
 		}
 		return nil
 	})
 	for _, job := range jobs {
 		job.cellFiles = byCell[cellKey{job.cell.Partition, job.cell.Window}]
-		for _, f := range job.cellFiles {
-			if f.job != job && (bytes.Equal(f.MinKey, job.Old.MaxKey) || bytes.Equal(f.MaxKey, job.Old.MinKey)) {
-				job.neighbours = append(job.neighbours, f)
-			}
-		}
 	}
 	return err
+}
+
+// neighbours returns the other live files of the cell that may have gone on with the lost one's first or last key.
+func (r *rebuild) neighbours() []liveFile {
+	return slices.DeleteFunc(slices.Clone(r.cellFiles), func(f liveFile) bool {
+		return f.job == r || !r.table.Spec.SplitsKeys() || !bytes.Equal(f.MinKey, r.Old.MaxKey) && !bytes.Equal(f.MaxKey, r.Old.MinKey)
+	})
 }
 
 type cellKey struct {
@@ -75,8 +90,7 @@ func (r *rebuild) jobOf(file *tampv1.File) *tampv1.Job {
 
 // cutWithinKeys is cut for one file of an append-only table.
 func (st *steps) cutWithinKeys(ctx context.Context, file *tampv1.File, counts []uint64) ([]*tampv1.File, error) {
-	st.merges++
-	outputs, err := format.CutRows(ctx, st.taskOf(st.ingest, fmt.Sprint("step", st.merges, "-"), st.jobOf(file)), st.format, file, counts)
+	outputs, err := format.CutRows(ctx, st.taskOf(st.ingest, st.nextStep(), st.jobOf(file)), st.format, file, counts)
 	for _, f := range outputs {
 		st.found[f.Path] = f
 	}

@@ -29,10 +29,12 @@ func TestConsentBringsBackNoRowOfASiblingThatADeletionShrank(t *testing.T) {
 	loseAncestry(t, table, first)
 	lose(gone)
 	report := must(startCluster().Rebuild(t.Context(), tableops.RebuildOptions{Table: table, AcceptDataLoss: true, Deleted: []*tampv1.DeleteRowsRequest{deletion}}))
-	if report[0].New != nil && slices.Contains(rowsOf(t, table), "d=secret") {
-		t.Fatalf("a deleted row is back, and the rebuild reports %+v", report)
+	if report[0].New == nil {
+		t.Fatalf("the rebuild reports %+v", report)
 	}
-	wantRefusal(t, report, "--undo-deletions")
+	if got := rowsOf(t, table); len(got) != 4 || !slices.Equal(got[:3], []string{"A=3", "a=3", "e=3"}) || got[3][0] != 'm' {
+		t.Fatalf("the table has %.20q", got)
+	}
 }
 
 // loseAncestry loses a file, and each of its ancestors that a merge wrote.

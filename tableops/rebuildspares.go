@@ -8,6 +8,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/quarrystone/tamp/internal/core/ancestry"
 	"github.com/quarrystone/tamp/internal/core/rules"
@@ -46,6 +47,8 @@ type spares struct {
 	// byMark has the spares that were read whole, which are marked.
 	byMark map[uint32]*tampv1.File
 	marked map[string]bool
+	// ancestors has the *tampv1.File of each ancestor that was read whole, by path. It is nil for one that could not be read.
+	ancestors sync.Map
 }
 
 func newSpares(conn *connection, store *s3store.Store, table *tampv1.Table) *spares {
@@ -129,22 +132,24 @@ func ownName(file string) string {
 
 // trySpares puts spares in the places of a plan's lost files. A lost file with no ancestors is itself the only such place.
 func (s *search) trySpares(ctx context.Context, plan ancestry.Plan) {
-	if len(plan.Lost) == 0 || !canInspect(s.table.Spec) {
+	if plan.IsWhole() || !canInspect(s.table.Spec) {
 		return
 	}
 	var near []string
 	if near, s.err = s.spares.near(ctx, s.Old.Path); s.err != nil {
 		return
 	}
-	if plan.Lost[0] != s.Old.Path {
+	if len(plan.Opened) > 0 {
 		near = near[max(0, len(near)-maxSpares):]
 	}
 	if s.err = s.lookFor(ctx, near); s.err != nil {
 		return
 	}
+	// A lost ancestor may itself have been merged from any number of writes.
 	near = s.inRange(near)
-	if plan.Lost[0] == s.Old.Path {
-		s.tryInPlaceOfItself(ctx, near)
+	s.tryInPlaceOfItself(ctx, near)
+	s.tryAfterSurvivors(ctx, near, plan)
+	if s.left = maxTries; len(plan.Opened) == 0 || !s.goesOn() {
 		return
 	}
 	steps := 0
@@ -175,7 +180,7 @@ func (s *search) trySpares(ctx context.Context, plan ancestry.Plan) {
 func (s *search) tryInPlaceOfItself(ctx context.Context, near []string) {
 	for _, spare := range slices.Backward(near) {
 		s.left = maxTries // These tries read each spare once, so they need no limit.
-		if only := []string{spare}; looksLike(s.found[spare], s.Old) && !s.tryOnce(ctx, recipe{inputs: only, spares: only}) {
+		if only := []string{spare}; looksLike(s.found[spare], s.Old) && !s.tryOnce(ctx, recipe{inputs: only, spares: only, inOrder: len(s.Ingests) > 0}) {
 			return
 		}
 	}
@@ -187,6 +192,17 @@ func (s *search) tryInPlaceOfItself(ctx context.Context, near []string) {
 		if !s.tryOnce(ctx, recipe{inputs: spares, spares: spares}) || !s.tryOnce(ctx, recipe{inputs: plain, spares: plain}) {
 			return
 		}
+	}
+}
+
+// tryAfterSurvivors merges the survivors with all the spares that are no replays of them. A backup keeps the oldest inputs.
+func (s *search) tryAfterSurvivors(ctx context.Context, near []string, plan ancestry.Plan) {
+	survivors := s.inRange(plan.Inputs)
+	spares := slices.DeleteFunc(slices.Clone(near), func(spare string) bool {
+		return slices.ContainsFunc(survivors, func(path string) bool { return looksLike(s.found[spare], s.found[path]) })
+	})
+	if len(survivors) > 0 && s.goesOn() {
+		s.tryOnce(ctx, recipe{inputs: slices.Concat(survivors, spares), spares: spares})
 	}
 }
 
@@ -247,8 +263,8 @@ func choices(items []string, most int) iter.Seq[[]string] {
 }
 
 // combinations yields each way to choose so many items, in their order. Those that need only the first items come first.
-func combinations(items []string, size int) iter.Seq[[]string] {
-	return func(yield func([]string) bool) {
+func combinations[T any](items []T, size int) iter.Seq[[]T] {
+	return func(yield func([]T) bool) {
 		if size == 0 {
 			yield(nil)
 			return

@@ -32,17 +32,46 @@ type steps struct {
 	merges int
 }
 
-func (s *search) tryEachMergeAgain(ctx context.Context, trace *tampv1.FileTrace) {
-	st := &steps{search: s, makerOf: ancestry.Makers(trace), made: map[*tampv1.PastMerge][]*tampv1.File{}}
-	last := st.makerOf(s.Old.Path)
+func (s *search) newSteps(ingest *client.Ingest) *steps {
+	return &steps{search: s, ingest: ingest, makerOf: ancestry.Makers(s.traced), made: map[*tampv1.PastMerge][]*tampv1.File{}}
+}
+
+// nextStep names one more merge under the ingest.
+func (st *steps) nextStep() string {
+	st.merges++
+	return fmt.Sprint("step", st.merges, "-")
+}
+
+// stepInputs are the files that stand for some of a merge's inputs, oldest first.
+type stepInputs struct {
+	paths []string
+	// indexes has the place of each among all the merge's inputs.
+	indexes []int
+}
+
+func (in *stepInputs) add(index int, file *tampv1.File) {
+	if file != nil {
+		in.paths, in.indexes = append(in.paths, file.Path), append(in.indexes, index)
+	}
+}
+
+// among counts those that stand for some of the merge's first inputs.
+func (in *stepInputs) among(first uint64) int {
+	n, _ := slices.BinarySearch(in.indexes, int(first))
+	return n
+}
+
+func (s *search) tryEachMergeAgain(ctx context.Context) {
+	last := ancestry.Makers(s.traced)(s.Old.Path)
 	if last == nil {
 		return
 	}
-	if st.ingest, s.err = s.conn.beginCopy(ctx, s.Table); s.err != nil {
+	var ingest *client.Ingest
+	if ingest, s.err = s.conn.beginCopy(ctx, s.Table); s.err != nil {
 		return
 	}
-	defer st.ingest.Close()
-	if err := st.tryLast(ctx, last); err != nil && !errors.As(err, new(*worker.BadInputError)) {
+	defer ingest.Close()
+	if err := s.newSteps(ingest).tryLast(ctx, last); err != nil && !errors.As(err, new(*worker.BadInputError)) {
 		s.err = err
 	}
 }
@@ -53,17 +82,21 @@ func (st *steps) tryLast(ctx context.Context, merge *tampv1.PastMerge) error {
 	if err != nil {
 		return err
 	}
-	for job := range st.jobsLike(merge, len(inputs)) {
-		how := recipe{inputs: inputs, rewrite: job.Rewrite}
+	inOrder := !merge.OrderGuessed
+	for earlier := range st.made {
+		inOrder = inOrder && !earlier.OrderGuessed
+	}
+	for job := range st.jobsLike(merge, inputs) {
+		how := recipe{inputs: inputs.paths, rewrite: job.Rewrite}
 		if job.Rewrite.GetFold() != nil {
 			// A folded row has the key of its last sample, so a cut at the lost file's first key must follow the fold.
-			folded, err := st.repeat(ctx, inputs, job)
+			folded, err := st.repeat(ctx, inputs.paths, job)
 			if err != nil {
 				return err
 			}
 			how = recipe{inputs: pathsOf(folded)}
 		}
-		if how.rewrite == nil {
+		if how.inOrder = inOrder; how.rewrite == nil {
 			how.inputs = st.inRange(how.inputs)
 		}
 		if !st.tryOnce(ctx, how) {
@@ -73,25 +106,30 @@ func (st *steps) tryLast(ctx context.Context, merge *tampv1.PastMerge) error {
 	return nil
 }
 
-// inputsOf returns the paths of a merge's inputs, or of files with their rows. It leaves out those that cannot be had.
-func (st *steps) inputsOf(ctx context.Context, merge *tampv1.PastMerge) (paths []string, _ error) {
+// inputsOf returns a merge's inputs, or files with their rows. It leaves out those that cannot be had.
+func (st *steps) inputsOf(ctx context.Context, merge *tampv1.PastMerge) (inputs stepInputs, _ error) {
 	if err := st.lookFor(ctx, merge.Inputs); err != nil {
-		return nil, err
+		return inputs, err
 	}
 	for i, path := range merge.Inputs {
-		if st.found[path] != nil {
-			paths = append(paths, path)
-		} else if maker := st.makerOf(path); maker != nil {
-			file, err := st.makeAgain(ctx, maker, merge.MarkOfInput(i))
-			if err != nil {
-				return nil, err
-			}
-			if file != nil {
-				paths = append(paths, file.Path)
-			}
+		file, err := st.fileFor(ctx, path)
+		if err != nil {
+			return inputs, err
 		}
+		inputs.add(i, file)
 	}
-	return paths, nil
+	return inputs, nil
+}
+
+// fileFor returns an ancestor that was looked for, or the likeliest file to have its rows, or nil.
+func (st *steps) fileFor(ctx context.Context, path string) (*tampv1.File, error) {
+	if maker := st.makerOf(path); st.found[path] == nil && maker != nil {
+		return st.makeAgain(ctx, maker, st.marks[path])
+	}
+	if file := st.found[path]; file != nil {
+		st.found[file.Path] = file // It may be a spare.
+	}
+	return st.found[path], nil
 }
 
 // makeAgain returns the output of a merge that has a mark, or nil. A merge's only output needs no mark.
@@ -103,8 +141,8 @@ func (st *steps) makeAgain(ctx context.Context, merge *tampv1.PastMerge, mark ui
 		if err != nil {
 			return nil, err
 		}
-		for job := range st.jobsLike(merge, len(inputs)) {
-			outputs, err := st.repeat(ctx, inputs, job)
+		for job := range st.jobsLike(merge, inputs) {
+			outputs, err := st.repeat(ctx, inputs.paths, job)
 			if err == nil {
 				outputs, err = st.cut(ctx, outputs, merge.GetMaking().GetOutputRows())
 			}
@@ -130,18 +168,18 @@ func (st *steps) makeAgain(ctx context.Context, merge *tampv1.PastMerge, mark ui
 	return nil, nil
 }
 
-// jobsLike yields what a past merge of so many inputs may have done. From level 5 that is one job, unless it deleted rows.
-func (st *steps) jobsLike(merge *tampv1.PastMerge, inputs int) iter.Seq[*tampv1.Job] {
+// jobsLike yields what a past merge may have done to some inputs. From level 5 that is one job, unless it deleted rows.
+func (st *steps) jobsLike(merge *tampv1.PastMerge, inputs stepInputs) iter.Seq[*tampv1.Job] {
 	making := merge.GetMaking()
 	return func(yield func(*tampv1.Job) bool) {
 		rewrites, drops := []*tampv1.Rewrite{nil}, []bool{making.GetDroppedTombstones()}
 		switch rule := st.table.Spec.GetDownsampling(); {
-		case inputs == 0:
+		case len(inputs.paths) == 0:
 			return
 		case making.GetFold() != nil:
 			rewrites[0] = &tampv1.Rewrite{Fold: making.GetFold()}
 		case making.GetDeletedRows():
-			rewrites = st.deletionsFrom(inputs)
+			rewrites = slices.Concat(st.deletionsLike(merge, inputs), st.deletionsFrom(len(inputs.paths)))
 		case making == nil && rule != nil:
 			rewrites = append(rewrites, &tampv1.Rewrite{Fold: rule})
 		}
@@ -161,8 +199,7 @@ func (st *steps) jobsLike(merge *tampv1.PastMerge, inputs int) iter.Seq[*tampv1.
 
 // repeat does a job on some files that were found. Its outputs can then be the inputs of others.
 func (st *steps) repeat(ctx context.Context, inputs []string, job *tampv1.Job) ([]*tampv1.File, error) {
-	st.merges++
-	outputs, err := st.mergeAs(ctx, st.ingest, fmt.Sprint("step", st.merges, "-"), inputs, job)
+	outputs, err := st.mergeAs(ctx, st.ingest, st.nextStep(), inputs, job)
 	for _, f := range outputs {
 		st.found[f.Path] = f
 	}

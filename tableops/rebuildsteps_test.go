@@ -173,11 +173,11 @@ func TestTheRightReplaysAreFoundAmongManyInAnyOrder(t *testing.T) {
 	requireRows(t, table, "a=8", "k00=0", "k01=1", "k02=2", "k03=3", "k04=4", "k05=5", "k06=6", "k07=7", "k08=8", "z=8")
 }
 
-// beforeLevel5 gives the test a cluster of its own, as the last release made them. The function that it returns finishes the upgrade.
-func beforeLevel5(t *testing.T) (upgrade func()) {
-	running := must(local.Start(t.Context(), local.Config{Nodes: 1, Shards: 1, Workers: 1, StoreArgs: []string{"--no-sync"}, Init: func(ctx context.Context, c *local.Cluster) error {
+// ownCluster gives the test a cluster as the release with some level made them. The function that it returns finishes the upgrade.
+func ownCluster(t *testing.T, level uint32, settings *tampv1.Settings) (upgrade func()) {
+	running := must(local.Start(t.Context(), local.Config{Nodes: 1, Shards: 1, Workers: 1, Settings: settings, StoreArgs: []string{"--no-sync"}, Init: func(ctx context.Context, c *local.Cluster) error {
 		member := &tampv1.Member{Id: 1, Name: "n1", Address: c.Addresses()[0]}
-		c.Genesis = &tampv1.Genesis{ClusterId: 1, Incarnation: 1, Shards: 1, Replicas: 1, Settings: c.Settings, Level: wire.Level4, Members: []*tampv1.Member{member}}
+		c.Genesis = &tampv1.Genesis{ClusterId: 1, Incarnation: 1, Shards: 1, Replicas: 1, Settings: c.Settings, Level: level, Members: []*tampv1.Member{member}}
 		_, err := servertest.Dial(t, member.Address).Init(ctx, &tampv1.InitRequest{Genesis: c.Genesis, Id: member.Id})
 		return err
 	}}))
@@ -195,7 +195,7 @@ func beforeLevel5(t *testing.T) (upgrade func()) {
 }
 
 func TestRebuildsFromRecordsOfBeforeLevel5(t *testing.T) {
-	upgrade := beforeLevel5(t)
+	upgrade := ownCluster(t, wire.Level4, nil)
 	unordered, replayed := newMergedTable(t, tampv1.MergeRule_MERGE_RULE_NEWEST_WINS, 0), newMergedTable(t, tampv1.MergeRule_MERGE_RULE_NEWEST_WINS, 0)
 	write(t, unordered, "a=1")
 	must(startCluster().Client.CreateBackup(t.Context()))

@@ -23,7 +23,7 @@ type tableRebuildCmd struct {
 	tableArg
 	Contents       bool     `help:"Also find files that have the right size and other rows, by reading the whole table."`
 	DryRun         bool     `commandLineOnly:"" help:"Only look for the files to merge."`
-	AcceptDataLoss bool     `commandLineOnly:"" help:"Where the result does not match, take it all the same. Rows are then missing, and in a newest-wins table older values may show again. It needs an admin."`
+	AcceptDataLoss bool     `commandLineOnly:"" help:"Where the result does not match, take it all the same. Rows are then missing or out of order, and in a newest-wins table older values may show again. It pauses the table's deleting, and needs an admin."`
 	UndoDeletions  bool     `commandLineOnly:"" help:"With --accept-data-loss: go on in a table from which rows have been deleted, although they may come back. Then repeat those deletions."`
 	DeletedWhere   []string `placeholder:"PREDICATE" sep:"none" commandLineOnly:"" help:"Repeat on the ancestors a deletion that had this --where."`
 	DeletedKey     []string `placeholder:"KEY" sep:"none" commandLineOnly:"" help:"The same for its --key. It may be repeated."`
@@ -129,6 +129,14 @@ func printRebuilt(out *console, table string, f tableops.RebuiltFile) {
 	}
 	what := fmt.Sprintf("%s of table %s (%s)", f.Old.Path, table, words.Plural(f.Old.Rows, "row"))
 	switch {
+	case f.Exact && f.OrderGuessed:
+		say("Rebuilt %s from %s. Rows with equal keys may be in another order than they were.", what, words.Plural(len(f.Survivors)+len(f.Spares), "file"))
+		sayPaused(say, table)
+		return
+	case f.OrderGuessed:
+		say("Not rebuilt: %s, since %s.", what, f.Obstacle)
+		say(`  To take them in the order of the files that were found, run "tamp table rebuild %s --accept-data-loss".`, table)
+		return
 	case f.Exact:
 		say("Rebuilt %s from %s.", what, words.Plural(len(f.Survivors)+len(f.Spares), "file"))
 		return
@@ -150,13 +158,20 @@ func printRebuilt(out *console, table string, f tableops.RebuiltFile) {
 			say("  and %d more", len(paths)-namedAncestors)
 		}
 	}
-	switch name("Lost ancestor", f.Lost); {
-	case (f.New != nil || f.Removed) && len(f.Lost) > 0:
-		say("  Write the rows of those again, with a new sequence or none.")
+	name("Lost ancestor", f.Lost)
+	name("Damaged ancestor", f.Damaged)
+	if name("Possible ancestor", f.Unlinked); len(f.Unlinked) > 0 {
+		say(`  Those may have more of its rows. To look, restore a copy of the table from the latest backup: see "tamp table restore".`)
+	}
+	switch {
 	case f.New != nil || f.Removed:
+		if len(f.Lost)+f.Unnamed > 0 {
+			say("  Other files may still have many rows of the lost ancestors, or newer ones. So if you can get those rows, compare them with the table, and write only the ones that it lacks, with a new sequence or none.")
+		}
+		sayPaused(say, table)
 	case f.Refused:
 		name("Kept ancestor", f.Survivors)
-		if len(f.Lost) > 0 {
+		if len(f.Lost)+f.Unnamed > 0 {
 			say("  First put back what is lost, or have its producers replay their latest sequences, and repeat this. Name any deletions that the file has been through.")
 			sayStretches(say, f)
 		}
@@ -176,6 +191,10 @@ func printRebuilt(out *console, table string, f tableops.RebuiltFile) {
 		}
 		say(`  If you have a copy, see "tamp table replace-file". If its rows are nowhere else, "tamp table remove-file" gives them up.`)
 	}
+}
+
+func sayPaused(say func(format string, args ...any), table string) {
+	say(`  Deleting is paused, so the files that it was made from stay. Once you need nothing of them, run "tamp resume %s --deleting".`, table)
 }
 
 // sayStretches tells a writer that keeps no state how it divided its log.

@@ -4,7 +4,7 @@
 
 **Cause.** The ancestors' rows in the file's key range include some of its neighbours'. Only the digest could say where its own begin, and the merge's row counts are no help once an input is missing.
 
-**Fix.** [The rebuild](../../tableops/rebuildneighbours.go) reads the neighbours, and leaves out one equal row for each of theirs. If none is left, it removes the lost file. All exact rebuilds come first.
+**Fix.** [The rebuild](../../tableops/rebuildsiblings.go) reads the neighbours, and leaves out one equal row for each of theirs. If none is left, it removes the lost file. All exact rebuilds come first.
 
 | Choice | Why |
 | --- | --- |
@@ -15,3 +15,5 @@
 **Tests.** `TestConsentKeepsEachSurvivingRowOnceAmongFilesThatShareKeys` on 24 random histories, `TestConsentMendsAnUnsortedTableWhoseMergeHadSeveralOutputs` and `TestConsentKeepsARowThatAnUnrelatedFileHasToo`.
 
 **Still refused,** with the ancestors kept: a file whose neighbour may be downsampled, since its rows equal no ancestor's; one whose neighbour is lost too and came from another merge, until that is mended or removed; and one whose rows a neighbour's divide into over 1,000 stretches.
+
+The first choice above [lost rows](an-inexact-rebuild-dropped-a-twin.md), and [a new design](../rebuilding-with-a-loss.md) has since replaced the first and the third.

@@ -11,14 +11,15 @@ import (
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/fileset"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // This file works out, for a forecast, what each table would lose. A missing file is not always a loss: if a merge wrote it, and
-// the store still has that merge's inputs, then a rebuild can merge them again. The forecast chooses inputs as a rebuild does,
-// but merges nothing.
+// the store still has that merge's inputs, then a rebuild can merge them again. The forecast asks the judge in package ancestry,
+// as the rebuild's dry run does, and merges nothing.
 
 const (
 	// A shard's check lists this many tables, and only counts the others.
@@ -28,22 +29,20 @@ const (
 	maxTracedRecords, maxAncestors = 20_000_000, 200_000
 )
 
-// rebuiltFormats are those that a rebuild can merge. A coordinator links no format's code, so a test compares these with package builtin.
-var rebuiltFormats = []string{"sstable", "parquet"}
-
 // A missingFile is a live file that the store lacks.
 type missingFile struct {
-	path string
-	rows uint64
+	path      string
+	rows      uint64
+	hasDigest bool
 	// Nil if the check had no room to trace the file.
 	trace *tampv1.FileTrace
 }
 
 // A lackingTable has the traced ones of a table's missing files. Its loss starts with the count of the others.
 type lackingTable struct {
-	loss      *tampv1.TableLoss
-	files     []missingFile
-	mergeable bool
+	loss  *tampv1.TableLoss
+	files []missingFile
+	spec  *tampv1.TableSpec
 }
 
 // forecastTables adds to a check each table whose live files a roll call has not all found.
@@ -79,7 +78,7 @@ type tracer struct {
 
 func (t *tracer) trace(image *table.Image, missing *fileset.Set) lackingTable {
 	info := image.Info()
-	found := lackingTable{loss: &tampv1.TableLoss{Table: image.Spec().GetName()}, mergeable: slices.Contains(rebuiltFormats, image.Spec().GetFormat())}
+	found := lackingTable{loss: &tampv1.TableLoss{Table: image.Spec().GetName()}, spec: image.Spec()}
 	for run := range image.Runs {
 		for f := range run.EachFile() {
 			switch path := image.Path(f.Origin, f.Name); {
@@ -87,7 +86,7 @@ func (t *tracer) trace(image *table.Image, missing *fileset.Set) lackingTable {
 			case t.records >= maxTracedRecords || len(t.ancestors) >= maxAncestors:
 				found.loss.UntracedFiles, found.loss.UntracedRows = found.loss.UntracedFiles+1, found.loss.UntracedRows+f.Rows
 			default:
-				file := missingFile{path, f.Rows, catalog.Trace(image, &tampv1.TraceFileRequest{Path: path})}
+				file := missingFile{path, f.Rows, f.Has(runstore.HasDigest) || f.Has(runstore.HasColumnDigest), catalog.Trace(image, &tampv1.TraceFileRequest{Path: path})}
 				for _, merge := range file.trace.GetMerges() {
 					for _, input := range merge.GetInputs() {
 						t.ancestors[input] = true
@@ -102,12 +101,13 @@ func (t *tracer) trace(image *table.Image, missing *fileset.Set) lackingTable {
 
 // judge counts a file in the table's loss.
 func (t lackingTable) judge(file missingFile, stored func(path string) bool) {
-	switch plan, loss := ancestry.Of(file.path, file.trace, ancestry.Plain, stored), t.loss; {
-	case !t.mergeable || len(plan.Inputs)+len(plan.SetAside) == 0:
+	outlook := ancestry.Case{Spec: t.spec, Trace: file.trace, Plan: ancestry.Of(file.path, file.trace, ancestry.Plain, stored), HasDigest: file.hasDigest}
+	switch loss := t.loss; {
+	case outlook.Hopeless() != "":
 		loss.LostFiles, loss.LostRows = loss.LostFiles+1, loss.LostRows+file.rows
 		isRestore := func(in *tampv1.PastIngest) bool { return rules.RestoredFrom(in.Producer) != 0 }
 		loss.Replays = firstFew(slices.DeleteFunc(append(loss.Replays, file.trace.GetIngests()...), isRestore))
-	case len(plan.Lost) > 0:
+	case outlook.Doubt() != "":
 		loss.PartialFiles, loss.PartialRows = loss.PartialFiles+1, loss.PartialRows+file.rows
 	default:
 		loss.RebuildableFiles++

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/builtin"
+	"github.com/quarrystone/tamp/internal/core/ancestry"
 )
 
 func TestAForecastKnowsTheFormatsThatARebuildMerges(t *testing.T) {
@@ -12,7 +13,7 @@ func TestAForecastKnowsTheFormatsThatARebuildMerges(t *testing.T) {
 	for _, f := range builtin.Formats {
 		names = append(names, f.Name())
 	}
-	if !slices.Equal(names, rebuiltFormats) {
-		t.Errorf("the built-in formats are %q, and a forecast knows %q", names, rebuiltFormats)
+	if !slices.Equal(names, ancestry.MergeableFormats) {
+		t.Errorf("the built-in formats are %q, and a forecast knows %q", names, ancestry.MergeableFormats)
 	}
 }

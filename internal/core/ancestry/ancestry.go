@@ -26,9 +26,16 @@ type Plan struct {
 	SetAside []string
 	// OrderGuessed is set if no record gives the whole order of the inputs.
 	OrderGuessed bool
+	// MayLackInputs is set if a merge among Opened may have had inputs that are neither read nor named as lost.
+	MayLackInputs bool
+	// Opened are the merges whose inputs are read in the place of their outputs.
+	Opened []*tampv1.PastMerge
 	// The inputs and the lost files together, oldest first.
 	sources []string
 }
+
+// IsWhole reports whether the records show that the inputs have all the rows of the lost file.
+func (p Plan) IsWhole() bool { return len(p.Lost) == 0 && !p.MayLackInputs }
 
 // With returns the inputs, and among them the files that stand in for some lost ones, by the lost ones' paths.
 func (p Plan) With(standIns map[string]string) (inputs []string) {
@@ -110,7 +117,7 @@ func Orders(trace *tampv1.FileTrace) iter.Seq[*tampv1.FileTrace] {
 				return
 			}
 			first := trace.Merges[i]
-			merges[i] = &tampv1.PastMerge{Prefix: first.Prefix, OtherPrefixes: first.OtherPrefixes, Position: first.Position, DeadEnd: first.DeadEnd, OrderGuessed: true}
+			merges[i] = &tampv1.PastMerge{Prefix: first.Prefix, OtherPrefixes: first.OtherPrefixes, Position: first.Position, DeadEnd: first.DeadEnd, OrderGuessed: true, MayLackInputs: true}
 			for _, index := range first.OtherOrders[choices[i]].Indexes {
 				merges[i].Inputs = append(merges[i].Inputs, first.Inputs[index])
 			}
@@ -155,6 +162,7 @@ func (p *planner) open(maker *tampv1.PastMerge, plan *Plan, visited map[*tampv1.
 	if !visited[maker] {
 		visited[maker], p.opened[maker] = true, true
 		plan.OrderGuessed = plan.OrderGuessed || maker.GetOrderGuessed()
+		plan.MayLackInputs, plan.Opened = plan.MayLackInputs || maker.GetMayLackInputs(), append(plan.Opened, maker)
 		for _, input := range maker.GetInputs() {
 			p.visit(input, plan, visited)
 		}

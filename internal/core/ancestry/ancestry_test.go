@@ -30,7 +30,7 @@ func TestAPlanReadsEachRowOnce(t *testing.T) {
 		{"5-w 3-x 3-y 2-b", "1-a 4-c", "2-b", ""},
 	} {
 		got := Of("t/6-z", trace, Plain, func(path string) bool { return !slices.Contains(paths(c.missing), path) })
-		got.sources = nil
+		got.sources, got.Opened = nil, nil
 		if want := (Plan{Inputs: paths(c.inputs), Lost: paths(c.lost), SetAside: paths(c.setAside)}); !reflect.DeepEqual(got, want) {
 			t.Errorf("without %q, the plan is %v, want %v", c.missing, got, want)
 		}

@@ -3,6 +3,7 @@ package catalog
 import (
 	"sort"
 
+	"github.com/quarrystone/tamp/internal/core/garbage"
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -39,13 +40,19 @@ func (ap *applier) keepForBackups(t *Table, runs *leavingRuns, by Successor) {
 //
 // Say that a merge took a, b and c, oldest first, and that a backup names only b. One record of garbage with a and c, beside
 // a kept one with b, would not say that b overwrites a. So there are three records, with the ranks 1, 2 and 3.
+//
+// Those of a and c go after the delete delay, and that of b may stay for a day. So from level 6 each record says that the merge
+// had the inputs a, b and c, and where its own files lay among them. A rebuild then does not take b for all that was merged.
 func (ap *applier) discardInOrder(t *Table, runs *leavingRuns, by Successor) {
 	var stretch struct {
 		fileGroup
 		kept table.KeptRuns
 	}
 	stretch.kept.Last = runs.holds[len(runs.holds)-1].Number
-	marks := by.Marks
+	marks, counts := by.Marks, ap.Level() >= wire.Level6 && by.Making != ""
+	if counts {
+		by.Making = withAllInputs(by, runs)
+	}
 	end := func() {
 		if stretch.files == 0 {
 			return
@@ -56,6 +63,9 @@ func (ap *applier) discardInOrder(t *Table, runs *leavingRuns, by Successor) {
 			ap.addGarbage(t, stretch.names, stretch.files, stretch.bytes, by)
 		} else {
 			ap.keep(t, stretch.kept, append(runstore.AppendSuccessor(nil, by), stretch.names...))
+		}
+		if counts {
+			by.Rank += stretch.files - 1
 		}
 		stretch.fileGroup = fileGroup{names: stretch.names[:0]}
 	}
@@ -73,6 +83,26 @@ func (ap *applier) discardInOrder(t *Table, runs *leavingRuns, by Successor) {
 		}
 	}
 	end()
+}
+
+// Every record of a job's inputs names them all, unless that takes more bytes than this. It is about 100 of Tamp's own files.
+const maxRepeatedNameBytes = 2048
+
+// withAllInputs returns a job's making for records that each have only some of its inputs. The successor has the marks of all.
+func withAllInputs(by Successor, inputs *leavingRuns) string {
+	making := runstore.ParseMaking(by.Making)
+	var names []byte
+	for run := range runstore.Each(inputs.packed) {
+		for f := range run.EachFile() {
+			if len(names) <= maxRepeatedNameBytes {
+				names = garbage.AppendFile(names, f.Origin, f.Name)
+			}
+		}
+	}
+	if making.InputFiles = inputs.Files; len(names) <= maxRepeatedNameBytes {
+		making.InputMarks, making.InputNames = by.Marks, string(names)
+	}
+	return string(runstore.AppendMaking(nil, making))
 }
 
 // Backups are numbered from 1.

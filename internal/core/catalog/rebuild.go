@@ -114,6 +114,9 @@ func (ap *applier) standIn(t *Table, lost lostFile, f File, from Origin, sameRow
 		ap.noteWritten(t, run.Cell)
 		t.forgetCommits()
 	}
+	if !sameRows && ap.Level() >= wire.Level6 {
+		ap.noteRemovedRows(t)
+	}
 	ap.history.noteNoLongerListed(t, lost.path)
 }
 

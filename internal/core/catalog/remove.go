@@ -75,7 +75,7 @@ func (ap *applier) removeFile(t *Table, req *tampv1.FileRemoval, inputs *wire.Fo
 	facts.Written = t.state.Version
 	rest := t.state.AppendLive(nil, run.Place, facts, slices.Delete(kept, i, i+1))
 	left := ap.replaceRuns(t, run.Span(), rest)
-	if IsGivenUp(ap.history.GivenUpFiles(), req.GetPath()) {
+	if ap.Level() >= wire.Level6 || IsGivenUp(ap.history.GivenUpFiles(), req.GetPath()) {
 		t.forgetCommits()
 	}
 	ap.history.noteNoLongerListed(t, req.GetPath())

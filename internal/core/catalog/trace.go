@@ -30,6 +30,7 @@ func Trace(im *table.Image, req *tampv1.TraceFileRequest) *tampv1.FileTrace {
 	file := files[slices.IndexFunc(files, func(f File) bool { return im.Path(f.Origin, f.Name) == path })]
 	token := file.Origin
 	t := tracer{im: im, removals: im.RemovalsIn(im.HomeCell(run.Cell)), ages: map[Origin]table.Age{}, found: map[Origin]*tampv1.PastMerge{}}
+	t.outputs = im.OutputsIn(im.HomeCell(run.Cell), t.removals)
 	t.skip, t.room = int(req.GetSkippedMerges()), int(min(cmp.Or(req.GetMaxFiles(), maxTracedFiles), maxTracedFiles))
 	trace := &tampv1.FileTrace{Truncated: !t.follow(token, file.Name)}
 	if len(t.found) > 0 && !trace.Truncated {
@@ -40,6 +41,9 @@ func Trace(im *table.Image, req *tampv1.TraceFileRequest) *tampv1.FileTrace {
 			if trace.Truncated {
 				break
 			}
+		}
+		for _, merge := range t.outputs.PartlyForgotten(token) {
+			trace.Truncated = trace.Truncated || !t.follow(merge, file.Name)
 		}
 	}
 	for _, maker := range slices.SortedFunc(maps.Keys(t.found), func(a, b Origin) int { return cmp.Compare(b.Counter, a.Counter) }) {
@@ -61,6 +65,7 @@ func Trace(im *table.Image, req *tampv1.TraceFileRequest) *tampv1.FileTrace {
 type tracer struct {
 	im       *table.Image
 	removals table.Removals
+	outputs  *table.Outputs
 	ages     map[Origin]table.Age
 	// found has an empty merge for each that is skipped.
 	found map[Origin]*tampv1.PastMerge
@@ -108,16 +113,34 @@ func (t *tracer) follow(token Origin, name string) bool {
 		for _, token := range past.Tokens[1:] {
 			merge.OtherPrefixes = append(merge.OtherPrefixes, t.im.Path(token, rules.MarkOf(output.Name)))
 		}
+		if merge.MayLackInputs = !past.Whole; len(merge.Making.GetOutputRows()) > 0 {
+			merge.Outputs = t.outputsOf(past)
+		}
 		offsets := past.Offsets()
 		for i, in := range inputs {
+			if in.Unnamed {
+				merge.Inputs, merge.InputMarks = append(merge.Inputs, rules.UnnamedInput(merge.Prefix, i)), append(merge.InputMarks, in.Mark)
+				continue
+			}
 			if o, has := offsets[in.Origin.Counter]; has {
 				merge.Ingests = append(merge.Ingests, t.ingestsWith(o, i)...)
 			}
 			merge.Inputs, merge.InputMarks = append(merge.Inputs, t.im.Path(in.Origin, in.Name)), append(merge.InputMarks, in.Mark)
 		}
-		t.found[past.Tokens[0]], t.room = merge, t.room-len(inputs)-len(merge.Ingests)-len(merge.OtherPrefixes)-len(merge.Making.GetOutputRows())
+		t.found[past.Tokens[0]], t.room = merge, t.room-len(inputs)-len(merge.Ingests)-len(merge.OtherPrefixes)-2*len(merge.Making.GetOutputRows())
 	}
 	return true
+}
+
+func (t *tracer) outputsOf(past *table.PastMerge) (outputs []*tampv1.PastOutput) {
+	for _, copies := range t.outputs.Of(past) {
+		output := &tampv1.PastOutput{}
+		for _, f := range copies {
+			output.Paths, output.Marks = append(output.Paths, t.im.Path(f.Origin, f.Name)), append(output.Marks, f.Mark)
+		}
+		outputs = append(outputs, output)
+	}
+	return outputs
 }
 
 // appendFilesOf packs those of a run's files that a token wrote, if there are any.

@@ -20,6 +20,10 @@ type Making struct {
 	Offsets string
 	// Fold is the encoded tampv1.Downsampling by which the job folded rows, or "".
 	Fold string
+	// From level 6, if backups spread the inputs over several records, each has the number of all the job's input files.
+	// Unless there are very many, it has all their marks too, and the origin and the name of each.
+	InputFiles             uint64
+	InputMarks, InputNames string
 	// OutputRows has the row count of each output in key order, if there are several.
 	OutputRows []uint64
 }
@@ -33,6 +37,7 @@ const (
 	folded
 	withOffsets
 	withDeletions
+	withInputs
 )
 
 // AppendMaking packs what ParseMaking reads. That is one byte for most jobs.
@@ -58,6 +63,9 @@ func AppendMaking(b []byte, m Making) []byte {
 	if m.Offsets != "" {
 		b, flags = AppendString(b, m.Offsets), flags|withOffsets
 	}
+	if m.InputFiles > 0 {
+		b, flags = AppendString(AppendString(binary.AppendUvarint(b, m.InputFiles), m.InputMarks), m.InputNames), flags|withInputs
+	}
 	b[at] = flags
 	for _, rows := range m.OutputRows {
 		b = binary.AppendUvarint(b, rows)
@@ -82,6 +90,9 @@ func ParseMaking(packed string) Making {
 	if flags&withOffsets != 0 {
 		m.Offsets = r.Text()
 	}
+	if flags&withInputs != 0 {
+		m.InputFiles, m.InputMarks, m.InputNames = r.Uvarint(), r.Text(), r.Text()
+	}
 	for r.More() {
 		m.OutputRows = append(m.OutputRows, r.Uvarint())
 	}
@@ -91,16 +102,19 @@ func ParseMaking(packed string) Making {
 // MarkBytes is the length of one file's mark.
 const MarkBytes = 4
 
-// AppendMark packs what a rebuild knows a file's rows by: the low half of its best digest, or else its checksum. It is 0 with neither.
-func AppendMark(b []byte, f *File) []byte {
-	mark := f.Checksum
-	if f.Has(HasColumnDigest) {
-		mark = uint32(f.ColumnDigest)
-	} else if f.Has(HasDigest) {
-		mark = uint32(f.Digest)
+// Mark is what a rebuild knows a file's rows by: the low half of its best digest, or else its checksum. It is 0 with neither.
+func (f *File) Mark() uint32 {
+	switch {
+	case f.Has(HasColumnDigest):
+		return uint32(f.ColumnDigest)
+	case f.Has(HasDigest):
+		return uint32(f.Digest)
 	}
-	return binary.LittleEndian.AppendUint32(b, mark)
+	return f.Checksum
 }
+
+// AppendMark packs a file's mark.
+func AppendMark(b []byte, f *File) []byte { return binary.LittleEndian.AppendUint32(b, f.Mark()) }
 
 // MarkOf returns the mark of one file of a record that has so many, or 0. A record that has lost some of its files has no marks.
 func (s Successor) MarkOf(file, files int) uint32 {

@@ -20,7 +20,8 @@ type Successor struct {
 	// They are found by a search of these cells instead.
 	In *tampv1.Cells
 	// Backups spread a job's inputs over several records. From level 5, each of those has adjacent inputs, and they are ranked
-	// from 1, oldest first. A rebuild needs that order. The rank is 0 if one record has all the inputs.
+	// from 1, oldest first. A rebuild needs that order. From level 6, a record's rank is the number of its first file among all
+	// the inputs. The rank is 0 if one record has all the inputs.
 	Rank uint64
 	// From level 5, a job's Making, packed, and the mark of each file of the record that has this Successor.
 	Making, Marks string

@@ -22,6 +22,8 @@ type Ancestor struct {
 	rank uint64
 	// Mark stands for its rows, or is 0.
 	Mark uint32
+	// Unnamed is set for an input that Tamp has deleted, and of which no record has more than a count.
+	Unnamed bool
 }
 
 const NoBackup = math.MaxUint64
@@ -45,6 +47,55 @@ type PastMerge struct {
 	making string
 	// The inputs, oldest first. They are in one list, unless a backup kept some of them below level 5.
 	lists [][]Ancestor
+	// One of the records has lost some of its files, as one of unneeded imports has lost Tamp's own.
+	thinned bool
+	// Whole is set if the lists are known to have every input, deleted ones included.
+	Whole bool
+}
+
+// withDeleted puts the inputs whose records are gone among those that still have one. It reports whether the result is known to have them all.
+func (m *PastMerge) withDeleted(named []Ancestor) (inputs []Ancestor, whole bool) {
+	switch {
+	case m.making == "":
+		return named, false
+	case m.thinned:
+		return append(named, Ancestor{Unnamed: true}), false
+	case named[0].rank == 0:
+		return named, true
+	}
+	making := runstore.ParseMaking(m.making)
+	if making.InputFiles == 0 {
+		// At level 5, a gap in the ranks stands for one file or more, and nothing shows that the last rank is gone.
+		var rank uint64
+		for _, in := range named {
+			if in.rank > rank+1 {
+				inputs = append(inputs, Ancestor{Unnamed: true})
+			}
+			inputs, rank = append(inputs, in), in.rank
+		}
+		return inputs, false
+	}
+	all, names := runstore.Successor{Marks: making.InputMarks}, runstore.NewReader(making.InputNames)
+	for i := range making.InputFiles {
+		in := Ancestor{Unnamed: true}
+		if names.More() {
+			in = Ancestor{Origin: names.Origin(), Name: names.Text(), Backup: NoBackup, Mark: all.MarkOf(int(i), int(making.InputFiles))}
+		}
+		if len(named) > 0 && named[0].rank <= i+1 {
+			in, named = named[0], named[1:]
+		}
+		inputs = append(inputs, in)
+	}
+	return inputs, true
+}
+
+// onlyCopies reports whether the merge wrote the rows of one file to one other, as the rebuild of that file does.
+func (m *PastMerge) onlyCopies() bool {
+	if !m.Whole || len(m.lists[0]) > 1 {
+		return false
+	}
+	making := runstore.ParseMaking(m.making)
+	return !making.DeletedRows && making.Fold == "" && len(making.OutputRows) == 0
 }
 
 // OrderGuessed reports whether no record gives the whole order of the inputs.
@@ -101,6 +152,7 @@ func (im *Image) RemovalsIn(cell runstore.Cell) Removals {
 				found[token] = merge
 			}
 		}
+		merge.thinned = merge.thinned || len(by.Marks) > len(list)*runstore.MarkBytes
 		// Ranks give the order, and so does that in which a merge's kept records were written.
 		if last := len(merge.lists) - 1; last >= 0 && (by.Rank != 0 || isKept(backup) && isKept(merge.lists[last][0].Backup)) {
 			merge.lists[last] = append(merge.lists[last], list...)
@@ -120,6 +172,7 @@ func (im *Image) RemovalsIn(cell runstore.Cell) Removals {
 	}
 	for merge := range found.each {
 		slices.SortStableFunc(merge.lists[0], func(a, b Ancestor) int { return cmp.Compare(a.rank, b.rank) })
+		merge.lists[0], merge.Whole = merge.withDeleted(merge.lists[0])
 	}
 	return found
 }
@@ -131,6 +184,63 @@ func (r Removals) each(yield func(*PastMerge) bool) {
 			return
 		}
 	}
+}
+
+// Outputs finds the files of a cell that the catalog still names, by the merges that wrote them.
+type Outputs struct {
+	byMaker map[*PastMerge][]Ancestor
+	// copiers has the merge that only copied a file, by that file's origin and name.
+	copiers map[Ancestor]*PastMerge
+}
+
+// OutputsIn takes the removals of the same cell.
+func (im *Image) OutputsIn(cell runstore.Cell, r Removals) *Outputs {
+	o := &Outputs{byMaker: map[*PastMerge][]Ancestor{}, copiers: map[Ancestor]*PastMerge{}}
+	add := func(f Ancestor) {
+		if maker := r[f.Origin]; maker != nil {
+			o.byMaker[maker] = append(o.byMaker[maker], f)
+		}
+	}
+	for run := range im.state.LiveRunsIn(im.state.CellsAround(cell)) {
+		for f := range run.EachFile() {
+			add(Ancestor{Origin: f.Origin, Name: f.Name, Mark: f.Mark()})
+		}
+	}
+	for merge := range r.each {
+		for _, in := range slices.Concat(merge.lists...) {
+			add(in)
+		}
+		if only := merge.lists[0][0]; merge.onlyCopies() {
+			o.copiers[Ancestor{Origin: only.Origin, Name: only.Name}] = merge
+		}
+	}
+	return o
+}
+
+// Of returns a list for each of a merge's outputs: that file, and then each copy that took its place.
+func (o *Outputs) Of(merge *PastMerge) (all [][]Ancestor) {
+	for _, f := range o.byMaker[merge] {
+		var copies []Ancestor
+		for next := []Ancestor{f}; len(next) == 1; next = o.byMaker[o.copiers[Ancestor{Origin: next[0].Origin, Name: next[0].Name}]] {
+			copies = append(copies, next[0])
+		}
+		all = append(all, copies)
+	}
+	slices.SortFunc(all, func(a, b []Ancestor) int {
+		return cmp.Or(cmp.Compare(a[0].Origin.Counter, b[0].Origin.Counter), cmp.Compare(a[0].Name, b[0].Name))
+	})
+	return all
+}
+
+// PartlyForgotten returns the merges before a token's of which some outputs are still named and others are not, the latest first.
+func (o *Outputs) PartlyForgotten(before runstore.Origin) (found []runstore.Origin) {
+	for merge, named := range o.byMaker {
+		if merge.Tokens[0].Counter < before.Counter && merge.making != "" && len(named) < len(runstore.ParseMaking(merge.making).OutputRows) {
+			found = append(found, merge.Tokens[0])
+		}
+	}
+	slices.SortFunc(found, func(a, b runstore.Origin) int { return cmp.Compare(b.Counter, a.Counter) })
+	return found
 }
 
 // DeadEnds returns the merges before a token's whose outputs are neither in a record nor among some live files, the latest first.

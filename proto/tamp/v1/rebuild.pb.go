@@ -148,7 +148,8 @@ func (x *TraceFileRequest) GetMaxFiles() uint32 {
 // Where a live file's rows came from, as far as the catalog remembers.
 type FileTrace struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The merge that wrote the file, the merges that wrote its inputs and so on, and the cell's earlier dead ends, the latest first.
+	// The merge that wrote the file, the merges that wrote its inputs and so on, and the cell's earlier merges with outputs that
+	// Tamp no longer names, the latest first.
 	// It is empty if a writer committed the file, or if the merge's inputs have been deleted.
 	Merges []*PastMerge `protobuf:"bytes,1,rep,name=merges,proto3" json:"merges,omitempty"`
 	// There were more ancestors than one answer has room for. Those of the earliest generations are left for the next.
@@ -224,7 +225,8 @@ type PastMerge struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The paths of the merge's outputs start with this.
 	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	// The inputs that Tamp has not deleted, oldest first.
+	// The inputs, oldest first. A backup may have kept only some, while Tamp has deleted the others. If it has forgotten the name of
+	// such an input, that has a path which no object has, and whose last part starts with "deleted.".
 	Inputs []string `protobuf:"bytes,2,rep,name=inputs,proto3" json:"inputs,omitempty"`
 	// If a backup kept some inputs of a merge from before level 5, no record has their whole order, and that above is a guess.
 	// These are other guesses.
@@ -241,7 +243,11 @@ type PastMerge struct {
 	// Unset for a merge from before level 5.
 	Making *Making `protobuf:"bytes,9,opt,name=making,proto3" json:"making,omitempty"`
 	// The commits with offsets that wrote some of the inputs.
-	Ingests       []*PastIngest `protobuf:"bytes,10,rep,name=ingests,proto3" json:"ingests,omitempty"`
+	Ingests []*PastIngest `protobuf:"bytes,10,rep,name=ingests,proto3" json:"ingests,omitempty"`
+	// The merge may have had more inputs than are listed. A record from before level 6 does not say how many there were.
+	MayLackInputs bool `protobuf:"varint,700,opt,name=may_lack_inputs,json=mayLackInputs,proto3" json:"may_lack_inputs,omitempty"`
+	// If the merge had several outputs: those that Tamp still names, in no order.
+	Outputs       []*PastOutput `protobuf:"bytes,701,rep,name=outputs,proto3" json:"outputs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -346,6 +352,75 @@ func (x *PastMerge) GetIngests() []*PastIngest {
 	return nil
 }
 
+func (x *PastMerge) GetMayLackInputs() bool {
+	if x != nil {
+		return x.MayLackInputs
+	}
+	return false
+}
+
+func (x *PastMerge) GetOutputs() []*PastOutput {
+	if x != nil {
+		return x.Outputs
+	}
+	return nil
+}
+
+// One of a merge's outputs.
+type PastOutput struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its path, and then that of each file which took the place of the one before, and of no other, as a rebuilt file does.
+	Paths []string `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`
+	// The mark of each, as in PastMerge.input_marks.
+	Marks         []uint32 `protobuf:"fixed32,2,rep,packed,name=marks,proto3" json:"marks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PastOutput) Reset() {
+	*x = PastOutput{}
+	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PastOutput) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PastOutput) ProtoMessage() {}
+
+func (x *PastOutput) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PastOutput.ProtoReflect.Descriptor instead.
+func (*PastOutput) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_rebuild_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PastOutput) GetPaths() []string {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+func (x *PastOutput) GetMarks() []uint32 {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
 // What a job did beside merging, and where its outputs end.
 type Making struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -365,7 +440,7 @@ type Making struct {
 
 func (x *Making) Reset() {
 	*x = Making{}
-	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[3]
+	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -377,7 +452,7 @@ func (x *Making) String() string {
 func (*Making) ProtoMessage() {}
 
 func (x *Making) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[3]
+	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -390,7 +465,7 @@ func (x *Making) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Making.ProtoReflect.Descriptor instead.
 func (*Making) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_rebuild_proto_rawDescGZIP(), []int{3}
+	return file_proto_tamp_v1_rebuild_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Making) GetDroppedTombstones() bool {
@@ -448,7 +523,7 @@ type PastDeletion struct {
 
 func (x *PastDeletion) Reset() {
 	*x = PastDeletion{}
-	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[4]
+	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +535,7 @@ func (x *PastDeletion) String() string {
 func (*PastDeletion) ProtoMessage() {}
 
 func (x *PastDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[4]
+	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +548,7 @@ func (x *PastDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastDeletion.ProtoReflect.Descriptor instead.
 func (*PastDeletion) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_rebuild_proto_rawDescGZIP(), []int{4}
+	return file_proto_tamp_v1_rebuild_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PastDeletion) GetNumber() uint64 {
@@ -507,7 +582,7 @@ type InputOrder struct {
 
 func (x *InputOrder) Reset() {
 	*x = InputOrder{}
-	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[5]
+	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +594,7 @@ func (x *InputOrder) String() string {
 func (*InputOrder) ProtoMessage() {}
 
 func (x *InputOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[5]
+	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +607,7 @@ func (x *InputOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InputOrder.ProtoReflect.Descriptor instead.
 func (*InputOrder) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_rebuild_proto_rawDescGZIP(), []int{5}
+	return file_proto_tamp_v1_rebuild_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *InputOrder) GetIndexes() []uint32 {
@@ -556,7 +631,7 @@ type PastIngest struct {
 
 func (x *PastIngest) Reset() {
 	*x = PastIngest{}
-	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[6]
+	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +643,7 @@ func (x *PastIngest) String() string {
 func (*PastIngest) ProtoMessage() {}
 
 func (x *PastIngest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[6]
+	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +656,7 @@ func (x *PastIngest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PastIngest.ProtoReflect.Descriptor instead.
 func (*PastIngest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_rebuild_proto_rawDescGZIP(), []int{6}
+	return file_proto_tamp_v1_rebuild_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PastIngest) GetProducer() string {
@@ -623,7 +698,7 @@ type UnreadableTable struct {
 
 func (x *UnreadableTable) Reset() {
 	*x = UnreadableTable{}
-	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[7]
+	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +710,7 @@ func (x *UnreadableTable) String() string {
 func (*UnreadableTable) ProtoMessage() {}
 
 func (x *UnreadableTable) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[7]
+	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +723,7 @@ func (x *UnreadableTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnreadableTable.ProtoReflect.Descriptor instead.
 func (*UnreadableTable) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_rebuild_proto_rawDescGZIP(), []int{7}
+	return file_proto_tamp_v1_rebuild_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *UnreadableTable) GetName() string {
@@ -679,7 +754,7 @@ const file_proto_tamp_v1_rebuild_proto_rawDesc = "" +
 	"\x06merges\x18\x01 \x03(\v2\x12.tamp.v1.PastMergeR\x06merges\x12\x1c\n" +
 	"\ttruncated\x18\x02 \x01(\bR\ttruncated\x12-\n" +
 	"\aingests\x18\x03 \x03(\v2\x13.tamp.v1.PastIngestR\aingests\x122\n" +
-	"\tstretches\x18\x9e\x05 \x03(\v2\x13.tamp.v1.PastIngestR\tstretches\"\xef\x02\n" +
+	"\tstretches\x18\x9e\x05 \x03(\v2\x13.tamp.v1.PastIngestR\tstretches\"\xc8\x03\n" +
 	"\tPastMerge\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
 	"\x06inputs\x18\x02 \x03(\tR\x06inputs\x126\n" +
@@ -692,7 +767,13 @@ const file_proto_tamp_v1_rebuild_proto_rawDesc = "" +
 	"inputMarks\x12'\n" +
 	"\x06making\x18\t \x01(\v2\x0f.tamp.v1.MakingR\x06making\x12-\n" +
 	"\aingests\x18\n" +
-	" \x03(\v2\x13.tamp.v1.PastIngestR\aingests\"\x80\x02\n" +
+	" \x03(\v2\x13.tamp.v1.PastIngestR\aingests\x12'\n" +
+	"\x0fmay_lack_inputs\x18\xbc\x05 \x01(\bR\rmayLackInputs\x12.\n" +
+	"\aoutputs\x18\xbd\x05 \x03(\v2\x13.tamp.v1.PastOutputR\aoutputs\"8\n" +
+	"\n" +
+	"PastOutput\x12\x14\n" +
+	"\x05paths\x18\x01 \x03(\tR\x05paths\x12\x14\n" +
+	"\x05marks\x18\x02 \x03(\aR\x05marks\"\x80\x02\n" +
 	"\x06Making\x12-\n" +
 	"\x12dropped_tombstones\x18\x01 \x01(\bR\x11droppedTombstones\x12!\n" +
 	"\fdeleted_rows\x18\x02 \x01(\bR\vdeletedRows\x12)\n" +
@@ -736,33 +817,35 @@ func file_proto_tamp_v1_rebuild_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_tamp_v1_rebuild_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_proto_tamp_v1_rebuild_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_proto_tamp_v1_rebuild_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_proto_tamp_v1_rebuild_proto_goTypes = []any{
 	(Rebuild)(0),             // 0: tamp.v1.Rebuild
 	(*TraceFileRequest)(nil), // 1: tamp.v1.TraceFileRequest
 	(*FileTrace)(nil),        // 2: tamp.v1.FileTrace
 	(*PastMerge)(nil),        // 3: tamp.v1.PastMerge
-	(*Making)(nil),           // 4: tamp.v1.Making
-	(*PastDeletion)(nil),     // 5: tamp.v1.PastDeletion
-	(*InputOrder)(nil),       // 6: tamp.v1.InputOrder
-	(*PastIngest)(nil),       // 7: tamp.v1.PastIngest
-	(*UnreadableTable)(nil),  // 8: tamp.v1.UnreadableTable
-	(*Downsampling)(nil),     // 9: tamp.v1.Downsampling
+	(*PastOutput)(nil),       // 4: tamp.v1.PastOutput
+	(*Making)(nil),           // 5: tamp.v1.Making
+	(*PastDeletion)(nil),     // 6: tamp.v1.PastDeletion
+	(*InputOrder)(nil),       // 7: tamp.v1.InputOrder
+	(*PastIngest)(nil),       // 8: tamp.v1.PastIngest
+	(*UnreadableTable)(nil),  // 9: tamp.v1.UnreadableTable
+	(*Downsampling)(nil),     // 10: tamp.v1.Downsampling
 }
 var file_proto_tamp_v1_rebuild_proto_depIdxs = []int32{
-	3, // 0: tamp.v1.FileTrace.merges:type_name -> tamp.v1.PastMerge
-	7, // 1: tamp.v1.FileTrace.ingests:type_name -> tamp.v1.PastIngest
-	7, // 2: tamp.v1.FileTrace.stretches:type_name -> tamp.v1.PastIngest
-	6, // 3: tamp.v1.PastMerge.other_orders:type_name -> tamp.v1.InputOrder
-	4, // 4: tamp.v1.PastMerge.making:type_name -> tamp.v1.Making
-	7, // 5: tamp.v1.PastMerge.ingests:type_name -> tamp.v1.PastIngest
-	9, // 6: tamp.v1.Making.fold:type_name -> tamp.v1.Downsampling
-	5, // 7: tamp.v1.Making.deletions:type_name -> tamp.v1.PastDeletion
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	3,  // 0: tamp.v1.FileTrace.merges:type_name -> tamp.v1.PastMerge
+	8,  // 1: tamp.v1.FileTrace.ingests:type_name -> tamp.v1.PastIngest
+	8,  // 2: tamp.v1.FileTrace.stretches:type_name -> tamp.v1.PastIngest
+	7,  // 3: tamp.v1.PastMerge.other_orders:type_name -> tamp.v1.InputOrder
+	5,  // 4: tamp.v1.PastMerge.making:type_name -> tamp.v1.Making
+	8,  // 5: tamp.v1.PastMerge.ingests:type_name -> tamp.v1.PastIngest
+	4,  // 6: tamp.v1.PastMerge.outputs:type_name -> tamp.v1.PastOutput
+	10, // 7: tamp.v1.Making.fold:type_name -> tamp.v1.Downsampling
+	6,  // 8: tamp.v1.Making.deletions:type_name -> tamp.v1.PastDeletion
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_rebuild_proto_init() }
@@ -771,14 +854,14 @@ func file_proto_tamp_v1_rebuild_proto_init() {
 		return
 	}
 	file_proto_tamp_v1_downsampling_proto_init()
-	file_proto_tamp_v1_rebuild_proto_msgTypes[6].OneofWrappers = []any{}
+	file_proto_tamp_v1_rebuild_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_tamp_v1_rebuild_proto_rawDesc), len(file_proto_tamp_v1_rebuild_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -875,7 +875,8 @@ type TableLoss struct {
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	// The store has all the files that these were merged from, so a rebuild should bring them back.
 	RebuildableFiles uint64 `protobuf:"varint,2,opt,name=rebuildable_files,json=rebuildableFiles,proto3" json:"rebuildable_files,omitempty"`
-	// The store has only some of the files that these were merged from. At most partial_rows are lost with them.
+	// The store has only some of the files that these were merged from, or their rebuild needs an operator, as after a deletion of rows.
+	// At most partial_rows are lost with them.
 	PartialFiles uint64 `protobuf:"varint,3,opt,name=partial_files,json=partialFiles,proto3" json:"partial_files,omitempty"`
 	PartialRows  uint64 `protobuf:"varint,4,opt,name=partial_rows,json=partialRows,proto3" json:"partial_rows,omitempty"`
 	// No file in the store has these rows, or Tamp cannot merge the table's format.

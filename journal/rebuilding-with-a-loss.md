@@ -1,0 +1,40 @@
+# Rebuilding with a loss
+
+## The problem
+
+An [exact rebuild](rebuilding-lost-outputs.md) may guess, because the lost file's digest judges each guess. One with `--accept-data-loss` has no judge, yet it was made in the same way: one merge of all the surviving ancestors.
+Patches then added back the rows of files that this set aside, took out the rows of neighbours, and flattened deletions onto that one merge. On the real programs it [kept 52 of 849 surviving rows](bugs/a-part-of-a-merges-record-was-taken-for-all.md), repeated others, and [dropped a row that had a twin](bugs/an-inexact-rebuild-dropped-a-twin.md).
+
+## The design
+
+1. **A record says whether it is whole.** From level 6, each record of a merge that backups have split counts and names all the inputs. A record that was never split is whole. For the others, the trace sets `may_lack_inputs`.
+2. **The result is right by the way it is made.** [Each merge is repeated](../tableops/rebuildinexact.go) on what survives of its inputs. A sound input is always read as it is. A lost one is made again exactly if its mark shows that, and otherwise is its own merge's repeat, [less that merge's other outputs](../tableops/rebuildsiblings.go). A deletion is repeated in the job that carried it out.
+3. **Nothing is destroyed.** The rebuild pauses the table's deleting before it commits.
+
+The same case now keeps 857 rows: the 849, and 8 more from the backup's file.
+
+## The options
+
+Only the chosen ones were built. The others lost by reasoning.
+
+| Option | Outcome |
+| --- | --- |
+| Store only a count of inputs and their marks | Built first. The random test then lost a row on its first seed: a deleted input had been the output of a merge whose own inputs a backup kept, and only its name leads there. Names cost about 14 bytes each. |
+| Store each output's range of keys, to cut a repeat exactly | That keeps deleted keys in the catalog, which erasure forbids. |
+| Keep one merge of all survivors, and subtract by multiset | It cannot tell a row's twin in an unrelated file from the row itself. |
+| Repeat each merge in newest-wins tables too, always | If two lost outputs of one merge went to different merges, nothing says which rows went where, and either choice can let an old value win. Such a table falls back on one merge in the order of positions, where a repeated row does no harm. |
+| A new kind of held garbage for the ancestors | It needs a level and a command to end it. The pause works at level 5, covers orphans and replays too, and status already reports it. Its price is that the table's other garbage, and so erasure, waits too. |
+
+## What it refuses
+
+- A sibling is gone, so its rows cannot be subtracted, and [a later file has a row that equals one in the result](../tableops/rebuilddoubts.go), or is lost too. Those may be one row or two.
+- A downsampling lacked inputs, and another file has some of its outputs' rows.
+- In a newest-wins table, the result may hide a newer value, or a sound file has rows that the one merge would leave out.
+
+Of 128 random tables with 20 to 90% of their merged files lost or damaged, 84 were rebuilt exactly and 29 with consent. 4 were refused for such causes or for a deletion, and 11 had a file of which nothing survived.
+
+## Ancestors beyond a forgotten merge
+
+If no input of a merge is kept, its whole record goes. Files that a backup keeps from before that merge are then linked to nothing. [The rebuild](../tableops/rebuildunlinked.go) names them.
+In an append-only table with no deletion or downsampling, it also adds those of their rows that the table has nowhere, which cannot repeat any. A row with a twin elsewhere is then left in the named file.
+In a newest-wins table their absent keys may have been deleted by tombstones that are gone, so it takes nothing.

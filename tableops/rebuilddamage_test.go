@@ -1,0 +1,100 @@
+package tableops_test
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/quarrystone/tamp/client"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/tableops"
+)
+
+func bytesOf(t *testing.T, f *tampv1.File) []byte {
+	body := must(store().Get(t.Context(), f.Path, 0, int64(f.Bytes)))
+	defer body.Close()
+	return must(io.ReadAll(body))
+}
+
+// The ancestor is a well-formed file, so only its mark shows that it is not the one that was merged.
+func TestAnAncestorWithOtherRowsCountsAsLost(t *testing.T) {
+	table := newMergedTable(t, newestWins, 0)
+	write(t, table, "a=1", "c=1")
+	ancestor := write(t, table, "b=2")
+	lose(rewriteAll(t, table)[0])
+	overwrite(t, ancestor.Path, bytesOf(t, write(t, newMergedTable(t, newestWins, 0), "b=9")))
+	if got := acceptLoss(t, table)[0]; !slices.Equal(got.Damaged, []string{ancestor.Path}) {
+		t.Errorf("the rebuild reports %+v", got)
+	}
+	requireRows(t, table, "a=1", "c=1")
+}
+
+func TestAReplayStandsInForADamagedAncestor(t *testing.T) {
+	table := newMergedTable(t, newestWins, 0)
+	ancestor := write(t, table, "a=1", "b=1")
+	write(t, table, "b=2")
+	lose(rewriteAll(t, table)[0])
+	data := bytesOf(t, ancestor)
+	data[3] ^= 1
+	overwrite(t, ancestor.Path, data)
+	replay(t, table, "a=1", "b=1")
+	requireRebuilt(t, table, 1)
+	requireRows(t, table, "a=1", "b=2")
+}
+
+// One job carries out both deletions. The first covers only the first write.
+func TestARebuildRepeatsTwoDeletionsOfOneJobEachOnItsOwnInputs(t *testing.T) {
+	table, c := newMergedTable(t, newestWins, 0), startCluster().Client
+	var deleted []*tampv1.DeleteRowsRequest
+	for i, keys := range []string{"ac", "xx"} {
+		write(t, table, [][]string{{"a=old", "b=old", "x=old", "z=old"}, {"a=new", "x=new"}}[i]...)
+		deleted = append(deleted, &tampv1.DeleteRowsRequest{Table: table, Keys: []*tampv1.KeyRange{{MinKey: []byte(keys[:1]), MaxKey: []byte(keys[1:])}}})
+		must(c.DeleteRows(t.Context(), deleted[i]))
+	}
+	mergeAll(t, table)
+	loseEveryOutput(t, table)
+	if got := must(startCluster().Rebuild(t.Context(), tableops.RebuildOptions{Table: table, DryRun: true}))[0]; got.Obstacle == "" {
+		t.Errorf("a dry run that names no deletion reports %+v", got)
+	}
+	if got := must(startCluster().Rebuild(t.Context(), tableops.RebuildOptions{Table: table, Deleted: deleted}))[0]; !got.Exact {
+		t.Fatalf("the rebuild reports %+v", got)
+	}
+	requireRows(t, table, "a=new", "z=old")
+}
+
+// The catalog has no checksum of these imports, since the store has.
+func TestConsentTakesNoMismatchThatOnlyDamageCanExplain(t *testing.T) {
+	table, c := newName(), startCluster().Client
+	must(c.CreateTable(t.Context(), &tampv1.TableSpec{Name: table, Format: "parquet", MergeRule: appendOnly, FormatOptions: `{"sort_by":["k"]}`}))
+	must(c.AlterTable(t.Context(), &tampv1.AlterTableRequest{Table: table, MergingPaused: new(true), DeletingPaused: new(true)}))
+	var files []*tampv1.File
+	for k := range int64(2) {
+		overwrite(t, fmt.Sprintf("old-%s/%d.parquet", table, k), must(os.ReadFile(localFile(t, reading[int64]{k, "acme", 1}))))
+	}
+	must(startCluster().Import(t.Context(), tableops.ImportOptions{Folder: &tableops.Folder{Table: table, Prefix: "old-" + table + "/"}}))
+	if files = liveFiles(t, table); files[1].Checksum != nil {
+		t.Fatalf("the import has noted a checksum: %v", files[1])
+	}
+	lose(rewriteAll(t, table)[0])
+	overwrite(t, files[1].Path, must(os.ReadFile(localFile(t, reading[int64]{1, "acme", 666}))))
+	wantRefusal(t, acceptLoss(t, table), "one must be damaged")
+}
+
+func TestAReplayOfRemovedRowsIsNoDuplicate(t *testing.T) {
+	table := newMergedTable(t, newestWins, 0)
+	send := func() (*tampv1.File, error) {
+		ingest := must(startCluster().Client.BeginIngest(t.Context(), table))
+		defer ingest.Close()
+		files := uploadRows(t, ingest, []string{"a=1"})
+		_, err := ingest.CommitSequence(t.Context(), "p", 1, &tampv1.Run{Files: files})
+		return files[0], err
+	}
+	file := must(send())
+	lose(file)
+	must(startCluster().RemoveFile(t.Context(), tableops.RemoveOptions{Table: table, Path: file.Path}))
+	if _, err := send(); !client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_SEQUENCE_USED) {
+		t.Errorf("the replay hears %v", err)
+	}
+}
