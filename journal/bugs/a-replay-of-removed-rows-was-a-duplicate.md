@@ -8,4 +8,4 @@
 
 **Tests.** `TestAReplayOfRemovedRowsIsNoDuplicate`.
 
-**Cost.** After a removal, replays of the table's other commits also hear that their sequence is used. They still add nothing.
+**Cost.** After a removal, replays of the table's other commits also hear that their sequence is used. They still add nothing. The history checker had demanded *duplicate* there, and now allows either answer if a removal may lie between a commit and its replay.

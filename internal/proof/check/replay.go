@@ -28,10 +28,18 @@ func (c *Checker) answersOnlyComparable(l *lease, answered use) bool {
 	t := l.table
 	return !slices.ContainsFunc(l.judgedBy(answered), func(r *result) bool {
 		original := certainOf(t.originalsOf(r))
-		if original == nil || t.mayHaveForgotten(r, answered) {
+		if original == nil || t.mayHaveForgotten(r, answered) || c.mayHaveRemovedFileBetween(original, answered) {
 			return true
 		}
 		return !r.isSameAs(original.result) && (!r.differsFrom(original.result) || t.mayHaveExpired(r, answered.received))
+	})
+}
+
+// mayHaveRemovedFileBetween reports whether an operator may have removed a file of a commit's table between that commit and an answer.
+// The file may have had its rows, so a replay must then not be told that they are saved.
+func (c *Checker) mayHaveRemovedFileBetween(original *lease, answered use) bool {
+	return slices.ContainsFunc(original.table.cuts, func(k *cut) bool {
+		return k.cells == nil && c.possible(k) && k.sent <= answered.received && k.acknowledged.received >= original.result.first.sent
 	})
 }
 
