@@ -4,7 +4,7 @@
 
 A worker's looks [keep a cluster serving](the-store-lease.md) when only its coordinators have lost the store. Nothing is saved meanwhile, so the loss of every disk then loses all the commits since the last link, and not just 10 s of them. Their uploads stay in the store, but nothing says which were acknowledged.
 
-**This is still open.** Status and an alert warn within 10 s, and `TestKnownBugCommitsWhileOnlyWorkersReachTheStoreAreLostWithEveryDisk` shows the loss.
+The loss is now [bounded](bounding-what-is-unsaved.md) in another way: writes wait. This page records the design that was tried first.
 
 ## What was tried
 

@@ -1,5 +1,7 @@
 package node
 
+import "cmp"
+
 // FirstLeader returns the member that leads the lowest shard of which this node has a replica, or 0 if it knows of none.
 func (n *Node) FirstLeader() uint64 {
 	for shard := range n.Genesis().GetShards() {
@@ -10,13 +12,15 @@ func (n *Node) FirstLeader() uint64 {
 	return 0
 }
 
-// NoStoreLease says why this node's replica of a shard had no store lease at its last status. It is "" if it had one, or if there is no replica.
-func (n *Node) NoStoreLease(shard uint32) string {
+// WhyCommitsWait says why this node's replica of a shard had no store lease at its last status, or took no writes for want of a link.
+// It is "" if neither was so, or if there is no replica.
+func (n *Node) WhyCommitsWait(shard uint32) string {
 	h, err := n.hosting(shard)
 	if err != nil {
 		return ""
 	}
-	return h.view.Load().status.GetChain().GetNoStoreLease()
+	chain := h.view.Load().status.GetChain()
+	return cmp.Or(chain.GetNoStoreLease(), chain.GetWritesWait())
 }
 
 // LeaderOfShard0 returns the member that lately led shard 0, or 0. Unlike FirstLeader, it needs no replica of that shard.

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
 	"github.com/quarrystone/tamp/internal/proof/known"
 )
@@ -64,36 +63,6 @@ func TestKnownBugAfterAColdStartAVerySlowStoreHasACommitLate(t *testing.T) {
 		var wrong error
 		if chainOf(c).GetSettledLink() == settled {
 			wrong = errors.New("no link has followed the commit")
-		}
-		known.Bug(c.T, wrong)
-	})
-}
-
-// See journal/a-tail-through-workers.md.
-func TestKnownBugCommitsWhileOnlyWorkersReachTheStoreAreLostWithEveryDisk(t *testing.T) {
-	var first atomic.Pointer[onebox.Cluster]
-	inCluster(t, withAWorker(threeMembers, &first), func(c onebox.Table) {
-		first.Store(c.Cluster)
-		c.Ingest(1)
-		time.Sleep(aWhile)
-		c.CutOff(true)
-		time.Sleep(2 * storeLease)
-		upload := c.Ingest(1)[0]
-		time.Sleep(2 * storeLease)
-		if chain := chainOf(c); !chain.Late || chain.UnsettledMs < uint64(2*storeLease.Milliseconds()) {
-			c.T.Errorf("status does not say that the commit is unsaved: %v", chain)
-		}
-		c.Stop()
-
-		restored, await := beginRestore(c)
-		await()
-		time.Sleep(2 * storeLease)
-		restored.WantFiles(kept, upload)
-		toSalvage := 0
-		restored.Look(c.Shard, func(state *catalog.Reader) { toSalvage = len(maps.Collect(state.LostUploads())) })
-		var wrong error
-		if restored.Info().GetFiles() < 2 && toSalvage == 0 {
-			wrong = errors.New("a commit that was acknowledged a minute before the loss is in no table, and no salvage knows of it")
 		}
 		known.Bug(c.T, wrong)
 	})

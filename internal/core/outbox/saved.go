@@ -75,12 +75,12 @@ func ReadPreface(from *bufio.Reader) (*wire.Unshipped, error) {
 	return saved, saved.UnmarshalVT(data)
 }
 
-// Resume may follow Reset, with the preface of the snapshot that the catalog came from, or nil.
-func (o *Outbox) Resume(now time.Duration, saved *wire.Unshipped) {
+// Resume may follow Reset, with the preface of the snapshot that the catalog came from, or nil, and the catalog's age.
+func (o *Outbox) Resume(now time.Duration, ageMs int64, saved *wire.Unshipped) {
 	if saved == nil {
 		return
 	}
-	o.cut, o.open = []stretch{{name: saved.GetLink(), count: saved.GetCount()}}, stretch{whole: true, changed: saved.GetChanged(), changedAt: now}
+	o.cut, o.open = []stretch{{name: saved.GetLink(), count: saved.GetCount()}}, stretch{whole: true, changed: saved.GetChanged(), changedAt: now, changedAgeMs: ageMs}
 	for _, data := range saved.GetEntries() {
 		o.keep(data)
 	}

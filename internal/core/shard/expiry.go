@@ -61,6 +61,9 @@ func (l *leader) spokenFor(proposals ...*proposal) func(counter uint64) bool {
 	for _, c := range l.cold.waiting {
 		note(c.request)
 	}
+	for _, w := range l.unsaved.commits {
+		note(w.request)
+	}
 	for _, p := range proposals {
 		for _, r := range p.requests {
 			note(r)

@@ -42,8 +42,9 @@ type leader struct {
 	cold     coldCommands
 	renewals []request
 	claims   []request
-	early    []withheld    // They await the first look, or the store lease.
-	unleased bool          // See reviewStoreLease.
+	early    []withheld // They await the first look, or the store lease.
+	unleased bool       // See reviewStoreLease.
+	unsaved  unsavedGate
 	staleFor time.Duration // How long this leader has awaited it.
 	offers   []*wire.Offer // The latest.
 	// cutAllowed lasts from AllowCut until all that waited is in entries.
@@ -76,6 +77,7 @@ type request struct {
 	readyIn uint64
 	plain   bool // It is a result that only adds runs, or ends a job.
 	attempt bool // It is a job's result.
+	unsaved bool // It counts among what the unsavedGate has admitted.
 	// For a grant: see Dispatcher.Packmates.
 	packmates uint32
 }
@@ -153,6 +155,7 @@ func (l *leader) takeWarm(r request) {
 	} else {
 		l.declined.add(l.now, cmd.GetDecline())
 		r.work = l.catalog.Reader().Work(cmd)
+		l.admitChange(&r)
 		l.queue.AddHeavy(l.queueOf(r), r, r.Size(), r.work)
 	}
 }
@@ -166,6 +169,9 @@ func (l *leader) takeResult(r request) {
 		return
 	}
 	queue := l.queueOf(r)
+	if isIngest := queue.Table != 0 && !queue.Attempts; isIngest && !l.admitIngest(&r) {
+		return
+	}
 	r.work, r.attempt = l.catalog.Reader().WorkOfResult(r.Result), queue.Attempts
 	l.queue.AddHeavy(queue, r, len(r.Result), r.work)
 }
@@ -291,6 +297,7 @@ func (l *leader) fit(requests []request) (fitting, rest []request, bytes int) {
 		case size > wire.MaxEntryBytes:
 			l.answer(r, wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, "the request takes %d bytes of the log, and the limit is %d", size, wire.MaxEntryBytes))
 			l.dispatcher.Settle(r.Command)
+			l.unsaved.discharge(&r)
 		case bytes+size > wire.MaxEntryBytes:
 			return slices.Clip(fitting), requests[i:], bytes
 		default:
@@ -388,6 +395,7 @@ func (l *leader) applyNext() {
 		l.crowdings++
 	}
 	for i, reply := range l.replies {
+		l.unsaved.discharge(&p.requests[i])
 		l.advise(&p.requests[i], &reply)
 		l.reply(&p.requests[i], reply)
 	}
@@ -397,6 +405,7 @@ func (l *leader) applyNext() {
 	if l.catalog.Reader().Chain().GetSettled() != settled {
 		l.releaseWithheld()
 	}
+	l.releaseCommits()
 }
 
 func (l *leader) settle(p *proposal) {

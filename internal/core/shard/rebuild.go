@@ -65,7 +65,7 @@ func (s *State) Preface() *wire.Unshipped { return s.unshipped }
 func (s *Shard) keepRemains(boot replica.Boot) {
 	if remains, is := boot.Snapshot.(unreadableError); is {
 		s.paging.lastSite = remains.Site
-		s.outbox.Resume(s.now, remains.unshipped)
+		s.outbox.Resume(s.now, 0, remains.unshipped)
 	}
 }
 

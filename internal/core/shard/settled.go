@@ -86,6 +86,7 @@ func (l *leader) releaseWithheld() {
 	})
 	l.withheld = waiting
 	for _, r := range again {
+		r.unsaved = false
 		l.take(r)
 	}
 }

@@ -163,6 +163,7 @@ func (s *Shard) Tick(now time.Duration) {
 		s.leader.measureLag()
 		s.leader.timeEntry()
 		s.leader.releaseWithheld()
+		s.leader.releaseCommits()
 		s.leader.watchLives()
 		s.leader.tickFirstLook()
 	}
@@ -224,6 +225,7 @@ func (s *Shard) Status() *tampv1.ShardStatus {
 		s.outbox.Describe(s.now, s.catalog.Reader().Settings().GetShipEveryMs(), status.Chain)
 		s.describeFirstLook(status.Chain)
 		s.describeStoreLease(status.Chain)
+		status.Chain.WritesWait = s.whyWritesWait()
 		s.catalog.Reader().DescribeMoves(status.Chain)
 	}
 	status.Replaying, status.Level = s.replay.underWay(r), s.catalog.Reader().Level()
@@ -304,7 +306,7 @@ func (m machine) Restore(decoded any) {
 	}
 	m.State = decoded.(*State)
 	m.outbox.Reset(m.catalog.Reader())
-	m.outbox.Resume(m.now, m.unshipped)
+	m.outbox.Resume(m.now, m.catalog.Reader().AgeMs(), m.unshipped)
 	m.unshipped, m.named, m.lostTo = nil, nil, nil
 	m.agreement = agreement{appliedAt: m.now}
 }

@@ -70,6 +70,9 @@ func (l *leader) admit(cmd *wire.Command) *wire.Outcome {
 			return refusal
 		}
 	}
+	if refusal := l.refuseUnsaved(cmd); refusal != nil {
+		return refusal
+	}
 	if catalog.Grows(cmd) {
 		if refusal := l.refuseGrowth(catalog.TableNameOf(cmd)); refusal != nil {
 			return refusal

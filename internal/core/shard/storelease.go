@@ -34,7 +34,9 @@ func (s *Shard) whyNoStoreLease() string {
 
 // reviewStoreLease comes before a leader takes commands, and before it applies an entry. So the clocks are read once for a
 // batch, and a leader that is paused between taking a command and applying it does not then answer on its old lease.
-func (l *leader) reviewStoreLease() { l.unleased = l.LacksStoreLease() }
+func (l *leader) reviewStoreLease() {
+	l.unleased, l.unsaved.unsavedReview = l.LacksStoreLease(), l.reviewUnsaved()
+}
 
 // needsStoreLease reports whether a request reads or changes a table.
 func needsStoreLease(r *request) bool {

@@ -69,6 +69,29 @@ func TestStatusShowsWithinTenSecondsThatTheStoreIsOutOfReach(t *testing.T) {
 	}
 }
 
+// A worker keeps the store lease alive, and leaders keep failing. No restart or change of leader may put the bound off.
+func TestNoRowIsAcknowledgedTwoLeasesAfterSavingHasStopped(t *testing.T) {
+	t.Parallel()
+	const lease, cutAt = 10 * time.Second, 4 * time.Second
+	for seed := range uint64(6) {
+		w := newRealTimeWorld(seed)
+		w.plan.genesis.Shards, w.plan.workersLook, w.plan.genesis.Settings.StoreLeaseMs = 1, true, new(uint64(lease.Milliseconds()))
+		w.start()
+		w.runUntil(cutAt)
+		w.cutOffs, w.weather.healed = 1, true
+		w.strikeLeaders()
+		w.runUntil(cutAt + 5*lease)
+		var last time.Duration
+		for _, row := range w.owed {
+			last = max(last, row.at)
+		}
+		// An answer may be held up by a fault, and time without a leader is not in the log.
+		if w.stopRoutines(); w.err != nil || last <= cutAt || last > cutAt+2*lease+5*time.Second {
+			t.Errorf("seed %d: the last row was acknowledged %v after the cut; error %v", seed, last-cutAt, w.err)
+		}
+	}
+}
+
 func newRealTimeWorld(seed uint64) *world {
 	w := newCalmWorld(seed)
 	p := w.plan

@@ -15,7 +15,7 @@ type leadsHint struct{ latest atomic.Pointer[leadsReading] }
 
 type leadsReading struct {
 	mask uint64
-	// Why some replica has no store lease.
+	// Why some replica has no store lease, or takes no writes for now.
 	trouble string
 	at      time.Time
 }
@@ -26,7 +26,7 @@ func (h *leadsHint) read(n *node.Node, shards uint32) *leadsReading {
 	}
 	r := &leadsReading{at: time.Now()}
 	for shard := range shards {
-		r.trouble = cmp.Or(r.trouble, n.NoStoreLease(shard))
+		r.trouble = cmp.Or(r.trouble, n.WhyCommitsWait(shard))
 		if n.Leads(shard) {
 			r.mask |= 1 << shard
 		}

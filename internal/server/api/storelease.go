@@ -47,12 +47,12 @@ func (s *Service) withTables(ctx context.Context, shard uint32, f func(*catalog.
 	}
 }
 
-// explainStoreLease returns an error if a commit, a renewal or a release has no outcome, and its shard has no store lease.
+// explainStoreLease returns an error if a commit, a renewal or a release has no outcome, and its shard waits for the store.
 // Leaders never refuse those, since they may yet apply. So the error, like any other, says only to send them again.
 func (s *Service) explainStoreLease(calls []door.Call, outcomes []*wire.Outcome) error {
 	for _, call := range calls {
 		if _, hasToken := (wire.Request{Command: call.Command, Result: call.Result}).Token(); hasToken && outcomes[call.ID] == nil {
-			if why := s.node.NoStoreLease(call.Shard); why != "" {
+			if why := s.node.WhyCommitsWait(call.Shard); why != "" {
 				return status.Errorf(codes.Unavailable, "%s. No lease runs out meanwhile, so ask again", why)
 			}
 		}

@@ -17,7 +17,7 @@ import (
 // chainWarnings says once, for all shards, what keeps the cluster's history from the store.
 func chainWarnings(all []*tampv1.ShardStatus) (warnings []string) {
 	warnings = storeLeaseWarnings(all)
-	var late []uint32
+	var late, waiting []uint32
 	var worst *tampv1.ChainStatus
 	var unsettledBytes uint64
 	phases := map[tampv1.ChainPhase]bool{}
@@ -42,7 +42,10 @@ func chainWarnings(all []*tampv1.ShardStatus) (warnings []string) {
 		for _, fault := range chain.GetFaults() {
 			warnings = append(warnings, fmt.Sprintf("Shard %d passes over an object in its chain's folder. %s.", s.Shard, fault))
 		}
-		if chain.GetLate() {
+		if chain.GetWritesWait() != "" {
+			waiting = append(waiting, s.Shard)
+		}
+		if chain.GetLate() || chain.GetWritesWait() != "" {
 			late, unsettledBytes = append(late, s.Shard), unsettledBytes+chain.GetUnsettledBytes()
 			if worst == nil || chain.GetUnsettledMs() > worst.GetUnsettledMs() {
 				worst = chain
@@ -56,6 +59,9 @@ func chainWarnings(all []*tampv1.ShardStatus) (warnings []string) {
 	if worst.GetUnsettledMs() > 0 {
 		age := (time.Duration(worst.GetUnsettledMs()) * time.Millisecond).Round(time.Second)
 		text += fmt.Sprintf(" The last %v of changes, %s of log, are only on the coordinators' disks. If all those disks are lost now, so are these changes, even acknowledged ones.", age, humanize.IBytes(unsettledBytes))
+	}
+	if len(waiting) > 0 {
+		text += fmt.Sprintf(" So that no more is at risk, writes wait in %s. Reads and merges go on.", shards(waiting))
 	}
 	if worst.GetTrouble() != "" {
 		text += fmt.Sprintf(" The cause: %s.", worst.GetTrouble())

@@ -195,7 +195,9 @@ type ChainStatus struct {
 	// The last link that the shard named before it last left a store. A store whose head is no later lacks all commits since.
 	LeftStoreAfter string `protobuf:"bytes,673,opt,name=left_store_after,json=leftStoreAfter,proto3" json:"left_store_after,omitempty"`
 	// The last link before a takeover in a copy of the bucket that did not give up the original, as in a rehearsal.
-	ForkedAfter   string `protobuf:"bytes,674,opt,name=forked_after,json=forkedAfter,proto3" json:"forked_after,omitempty"`
+	ForkedAfter string `protobuf:"bytes,674,opt,name=forked_after,json=forkedAfter,proto3" json:"forked_after,omitempty"`
+	// Why new writes wait until the shard's earlier changes have reached the store. It is empty if they do not.
+	WritesWait    string `protobuf:"bytes,720,opt,name=writes_wait,json=writesWait,proto3" json:"writes_wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -377,6 +379,13 @@ func (x *ChainStatus) GetForkedAfter() string {
 	return ""
 }
 
+func (x *ChainStatus) GetWritesWait() string {
+	if x != nil {
+		return x.WritesWait
+	}
+	return ""
+}
+
 var File_proto_tamp_v1_chain_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_chain_proto_rawDesc = "" +
@@ -385,7 +394,7 @@ const file_proto_tamp_v1_chain_proto_rawDesc = "" +
 	"\x05Rival\x12\x12\n" +
 	"\x04link\x18\x01 \x01(\tR\x04link\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\tR\x06writer\x12\"\n" +
-	"\rsince_unix_ms\x18\x03 \x01(\x04R\vsinceUnixMs\"\xeb\x05\n" +
+	"\rsince_unix_ms\x18\x03 \x01(\x04R\vsinceUnixMs\"\x8d\x06\n" +
 	"\vChainStatus\x12)\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x13.tamp.v1.ChainPhaseR\x05phase\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12!\n" +
@@ -411,7 +420,9 @@ const file_proto_tamp_v1_chain_proto_rawDesc = "" +
 	"\x13store_lease_left_ms\x18\x9f\x05 \x01(\x04R\x10storeLeaseLeftMs\x12.\n" +
 	"\x12awaits_predecessor\x18\xa0\x05 \x01(\bR\x11awaitsPredecessor\x12)\n" +
 	"\x10left_store_after\x18\xa1\x05 \x01(\tR\x0eleftStoreAfter\x12\"\n" +
-	"\fforked_after\x18\xa2\x05 \x01(\tR\vforkedAfter*\xd6\x01\n" +
+	"\fforked_after\x18\xa2\x05 \x01(\tR\vforkedAfter\x12 \n" +
+	"\vwrites_wait\x18\xd0\x05 \x01(\tR\n" +
+	"writesWait*\xd6\x01\n" +
 	"\n" +
 	"ChainPhase\x12\x14\n" +
 	"\x10CHAIN_PHASE_OPEN\x10\x00\x12\x14\n" +
