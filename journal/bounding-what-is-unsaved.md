@@ -11,7 +11,7 @@ A commit is acknowledged from the disks, and reaches the store some seconds late
 
 **The length** is two store leases, and at least twice `--ship-every`. An outage of the store for all ends the lease first, so the bound adds no wait to that. A slow store that takes under a minute for a link never meets it.
 
-**The age** comes from the outbox, which every replica keeps, so a new leader knows it. A restart replays the log in a moment, and so would make every change look new. Each change is therefore also dated by the catalog's age, which is in the log. A snapshot does not say how old its unsaved changes are, so a replica that starts from one counts them as overdue until the next link. That costs a new leader one round trip to the store, or 7 s after a power cut of all.
+**The age** comes from the outbox, which every replica keeps, so a new leader knows it. A restart replays the log in a moment, and so would make every change look new. Each change is therefore also dated by the catalog's age, which is in the log. A snapshot has that date only if it has the unsaved entries too, which is up to 256 KiB of them. A replica that starts from any other counts its unsaved changes as overdue until the next link. That costs a new leader one round trip to the store, or 7 s after a power cut of all.
 
 **A salvage's room** is counted exactly, with the commits that are queued or in flight. Load alone does not fill it while the store keeps up, since a link leaves early at half of it.
 

@@ -419,7 +419,9 @@ type Unshipped struct {
 	Count   uint64                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
 	Entries [][]byte               `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
 	// They did more than keep the chain.
-	Changed       bool `protobuf:"varint,4,opt,name=changed,proto3" json:"changed,omitempty"`
+	Changed bool `protobuf:"varint,4,opt,name=changed,proto3" json:"changed,omitempty"`
+	// Only in a snapshot's preface: the catalog's age at the oldest change that no settled link had, if that was known.
+	OldestAgeMs   *int64 `protobuf:"varint,720,opt,name=oldest_age_ms,json=oldestAgeMs,proto3,oneof" json:"oldest_age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -482,6 +484,13 @@ func (x *Unshipped) GetChanged() bool {
 	return false
 }
 
+func (x *Unshipped) GetOldestAgeMs() int64 {
+	if x != nil && x.OldestAgeMs != nil {
+		return *x.OldestAgeMs
+	}
+	return 0
+}
+
 var File_internal_wire_link_proto protoreflect.FileDescriptor
 
 const file_internal_wire_link_proto_rawDesc = "" +
@@ -524,12 +533,14 @@ const file_internal_wire_link_proto_rawDesc = "" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x18\n" +
 	"\asegment\x18\x04 \x01(\x06R\asegment\x12\x10\n" +
-	"\x03sum\x18\x05 \x01(\x06R\x03sum\"i\n" +
+	"\x03sum\x18\x05 \x01(\x06R\x03sum\"\xa5\x01\n" +
 	"\tUnshipped\x12\x12\n" +
 	"\x04link\x18\x01 \x01(\tR\x04link\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x18\n" +
 	"\aentries\x18\x03 \x03(\fR\aentries\x12\x18\n" +
-	"\achanged\x18\x04 \x01(\bR\achangedB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
+	"\achanged\x18\x04 \x01(\bR\achanged\x12(\n" +
+	"\roldest_age_ms\x18\xd0\x05 \x01(\x03H\x00R\voldestAgeMs\x88\x01\x01B\x10\n" +
+	"\x0e_oldest_age_msB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_link_proto_rawDescOnce sync.Once
@@ -569,6 +580,7 @@ func file_internal_wire_link_proto_init() {
 	if File_internal_wire_link_proto != nil {
 		return
 	}
+	file_internal_wire_link_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -402,6 +402,13 @@ func (m *Unshipped) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OldestAgeMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.OldestAgeMs))
+		i--
+		dAtA[i] = 0x2d
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Changed {
 		i--
 		if m.Changed {
@@ -608,6 +615,9 @@ func (m *Unshipped) SizeVT() (n int) {
 	}
 	if m.Changed {
 		n += 2
+	}
+	if m.OldestAgeMs != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.OldestAgeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1657,6 +1667,26 @@ func (m *Unshipped) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Changed = bool(v != 0)
+		case 720:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestAgeMs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OldestAgeMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

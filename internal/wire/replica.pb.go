@@ -452,7 +452,9 @@ type DiskState struct {
 	// A tamp.v1.Growth.
 	Growth int32 `protobuf:"varint,212,opt,name=growth,proto3" json:"growth,omitempty"`
 	// The recovery that is under way follows only a reboot, of a member whose disk is trusted.
-	Trusted       bool `protobuf:"varint,215,opt,name=trusted,proto3" json:"trusted,omitempty"`
+	Trusted bool `protobuf:"varint,215,opt,name=trusted,proto3" json:"trusted,omitempty"`
+	// For each seat whose new holder has yet to run: what this replica knew of the seat before. A late handover rests on that.
+	Predecessors  []*Predecessors `protobuf:"bytes,720,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -606,6 +608,74 @@ func (x *DiskState) GetTrusted() bool {
 	return false
 }
 
+func (x *DiskState) GetPredecessors() []*Predecessors {
+	if x != nil {
+		return x.Predecessors
+	}
+	return nil
+}
+
+// The two generations of a seat that came before its latest.
+type Predecessors struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Seat          uint64                 `protobuf:"varint,1,opt,name=seat,proto3" json:"seat,omitempty"`
+	Last          *Generation            `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
+	Before        *Generation            `protobuf:"bytes,3,opt,name=before,proto3" json:"before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Predecessors) Reset() {
+	*x = Predecessors{}
+	mi := &file_internal_wire_replica_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Predecessors) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Predecessors) ProtoMessage() {}
+
+func (x *Predecessors) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_replica_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Predecessors.ProtoReflect.Descriptor instead.
+func (*Predecessors) Descriptor() ([]byte, []int) {
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Predecessors) GetSeat() uint64 {
+	if x != nil {
+		return x.Seat
+	}
+	return 0
+}
+
+func (x *Predecessors) GetLast() *Generation {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+func (x *Predecessors) GetBefore() *Generation {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
 // Names a clean stop, and the one peer that can say whether any boot has run since.
 type Voucher struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -623,7 +693,7 @@ type Voucher struct {
 
 func (x *Voucher) Reset() {
 	*x = Voucher{}
-	mi := &file_internal_wire_replica_proto_msgTypes[5]
+	mi := &file_internal_wire_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +705,7 @@ func (x *Voucher) String() string {
 func (*Voucher) ProtoMessage() {}
 
 func (x *Voucher) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[5]
+	mi := &file_internal_wire_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +718,7 @@ func (x *Voucher) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Voucher.ProtoReflect.Descriptor instead.
 func (*Voucher) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Voucher) GetOf() *Generation {
@@ -697,7 +767,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_internal_wire_replica_proto_msgTypes[6]
+	mi := &file_internal_wire_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +779,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[6]
+	mi := &file_internal_wire_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +792,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Vouch) GetVoucher() *Voucher {
@@ -747,7 +817,7 @@ type Vouched struct {
 
 func (x *Vouched) Reset() {
 	*x = Vouched{}
-	mi := &file_internal_wire_replica_proto_msgTypes[7]
+	mi := &file_internal_wire_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +829,7 @@ func (x *Vouched) String() string {
 func (*Vouched) ProtoMessage() {}
 
 func (x *Vouched) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[7]
+	mi := &file_internal_wire_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -772,7 +842,7 @@ func (x *Vouched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouched.ProtoReflect.Descriptor instead.
 func (*Vouched) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Vouched) GetAsked() *Voucher {
@@ -815,7 +885,7 @@ type SyncMarker struct {
 
 func (x *SyncMarker) Reset() {
 	*x = SyncMarker{}
-	mi := &file_internal_wire_replica_proto_msgTypes[8]
+	mi := &file_internal_wire_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +897,7 @@ func (x *SyncMarker) String() string {
 func (*SyncMarker) ProtoMessage() {}
 
 func (x *SyncMarker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[8]
+	mi := &file_internal_wire_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +910,7 @@ func (x *SyncMarker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncMarker.ProtoReflect.Descriptor instead.
 func (*SyncMarker) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SyncMarker) GetBoot() uint64 {
@@ -902,7 +972,7 @@ type ReplicaMessage struct {
 
 func (x *ReplicaMessage) Reset() {
 	*x = ReplicaMessage{}
-	mi := &file_internal_wire_replica_proto_msgTypes[9]
+	mi := &file_internal_wire_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +984,7 @@ func (x *ReplicaMessage) String() string {
 func (*ReplicaMessage) ProtoMessage() {}
 
 func (x *ReplicaMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[9]
+	mi := &file_internal_wire_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +997,7 @@ func (x *ReplicaMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaMessage.ProtoReflect.Descriptor instead.
 func (*ReplicaMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplicaMessage) GetFrom() *Generation {
@@ -1215,7 +1285,7 @@ type Ballot struct {
 
 func (x *Ballot) Reset() {
 	*x = Ballot{}
-	mi := &file_internal_wire_replica_proto_msgTypes[10]
+	mi := &file_internal_wire_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1297,7 @@ func (x *Ballot) String() string {
 func (*Ballot) ProtoMessage() {}
 
 func (x *Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[10]
+	mi := &file_internal_wire_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1310,7 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Ballot) GetIndex() uint64 {
@@ -1299,7 +1369,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_internal_wire_replica_proto_msgTypes[11]
+	mi := &file_internal_wire_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1381,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[11]
+	mi := &file_internal_wire_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1394,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RaftMessage) GetType() int32 {
@@ -1410,14 +1480,16 @@ type SnapshotOffer struct {
 	// Good until the sender restarts, its term changes or it hears of a new generation.
 	Ticket uint64 `protobuf:"fixed64,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// The state will include this entry.
-	Index         uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Index uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// From a leader: the members that have not answered it lately. A copy from one of those is not worth waiting for.
+	Unheard       []uint64 `protobuf:"varint,720,rep,packed,name=unheard,proto3" json:"unheard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotOffer) Reset() {
 	*x = SnapshotOffer{}
-	mi := &file_internal_wire_replica_proto_msgTypes[12]
+	mi := &file_internal_wire_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1501,7 @@ func (x *SnapshotOffer) String() string {
 func (*SnapshotOffer) ProtoMessage() {}
 
 func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[12]
+	mi := &file_internal_wire_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1514,7 @@ func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
 func (*SnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SnapshotOffer) GetTicket() uint64 {
@@ -1459,6 +1531,13 @@ func (x *SnapshotOffer) GetIndex() uint64 {
 	return 0
 }
 
+func (x *SnapshotOffer) GetUnheard() []uint64 {
+	if x != nil {
+		return x.Unheard
+	}
+	return nil
+}
+
 // From a recovering member: refuse my earlier generations and say what you hold.
 type Hello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1472,7 +1551,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_internal_wire_replica_proto_msgTypes[13]
+	mi := &file_internal_wire_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1563,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[13]
+	mi := &file_internal_wire_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1576,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Hello) GetRound() uint64 {
@@ -1537,7 +1616,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_wire_replica_proto_msgTypes[14]
+	mi := &file_internal_wire_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1628,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[14]
+	mi := &file_internal_wire_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1641,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Standing) GetTerm() uint64 {
@@ -1640,7 +1719,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_internal_wire_replica_proto_msgTypes[15]
+	mi := &file_internal_wire_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1731,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[15]
+	mi := &file_internal_wire_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1744,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Fetch) GetId() uint64 {
@@ -1697,7 +1776,7 @@ type Fetched struct {
 
 func (x *Fetched) Reset() {
 	*x = Fetched{}
-	mi := &file_internal_wire_replica_proto_msgTypes[16]
+	mi := &file_internal_wire_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +1788,7 @@ func (x *Fetched) String() string {
 func (*Fetched) ProtoMessage() {}
 
 func (x *Fetched) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[16]
+	mi := &file_internal_wire_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +1801,7 @@ func (x *Fetched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
 func (*Fetched) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Fetched) GetId() uint64 {
@@ -1770,7 +1849,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_wire_replica_proto_msgTypes[17]
+	mi := &file_internal_wire_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +1861,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[17]
+	mi := &file_internal_wire_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +1874,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Hold) GetIndex() uint64 {
@@ -1815,7 +1894,7 @@ type Resign struct {
 
 func (x *Resign) Reset() {
 	*x = Resign{}
-	mi := &file_internal_wire_replica_proto_msgTypes[18]
+	mi := &file_internal_wire_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +1906,7 @@ func (x *Resign) String() string {
 func (*Resign) ProtoMessage() {}
 
 func (x *Resign) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[18]
+	mi := &file_internal_wire_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +1919,7 @@ func (x *Resign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resign.ProtoReflect.Descriptor instead.
 func (*Resign) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Resign) GetTerm() uint64 {
@@ -1872,7 +1951,7 @@ type SeatRequest struct {
 
 func (x *SeatRequest) Reset() {
 	*x = SeatRequest{}
-	mi := &file_internal_wire_replica_proto_msgTypes[19]
+	mi := &file_internal_wire_replica_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +1963,7 @@ func (x *SeatRequest) String() string {
 func (*SeatRequest) ProtoMessage() {}
 
 func (x *SeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[19]
+	mi := &file_internal_wire_replica_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +1976,7 @@ func (x *SeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeatRequest.ProtoReflect.Descriptor instead.
 func (*SeatRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SeatRequest) GetNeverRan() []*Generation {
@@ -1968,7 +2047,7 @@ type SeatReply struct {
 
 func (x *SeatReply) Reset() {
 	*x = SeatReply{}
-	mi := &file_internal_wire_replica_proto_msgTypes[20]
+	mi := &file_internal_wire_replica_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1980,7 +2059,7 @@ func (x *SeatReply) String() string {
 func (*SeatReply) ProtoMessage() {}
 
 func (x *SeatReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replica_proto_msgTypes[20]
+	mi := &file_internal_wire_replica_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1993,7 +2072,7 @@ func (x *SeatReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeatReply.ProtoReflect.Descriptor instead.
 func (*SeatReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replica_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_replica_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SeatReply) GetTenure() Tenure {
@@ -2073,7 +2152,7 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04seat\x18\x03 \x01(\x04R\x04seat\x12\x16\n" +
 	"\x06holder\x18\x04 \x01(\x04R\x06holder\x12\x14\n" +
-	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\"\xa6\x05\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\"\xe4\x05\n" +
 	"\tDiskState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
@@ -2092,7 +2171,12 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\tnever_ran\x18\xd5\x01 \x03(\v2\x15.tamp.wire.GenerationR\bneverRan\x124\n" +
 	"\tunclaimed\x18\xd6\x01 \x01(\v2\x15.tamp.wire.GenerationR\tunclaimed\x12\x17\n" +
 	"\x06growth\x18\xd4\x01 \x01(\x05R\x06growth\x12\x19\n" +
-	"\atrusted\x18\xd7\x01 \x01(\bR\atrusted\"\xa1\x01\n" +
+	"\atrusted\x18\xd7\x01 \x01(\bR\atrusted\x12<\n" +
+	"\fpredecessors\x18\xd0\x05 \x03(\v2\x17.tamp.wire.PredecessorsR\fpredecessors\"|\n" +
+	"\fPredecessors\x12\x12\n" +
+	"\x04seat\x18\x01 \x01(\x04R\x04seat\x12)\n" +
+	"\x04last\x18\x02 \x01(\v2\x15.tamp.wire.GenerationR\x04last\x12-\n" +
+	"\x06before\x18\x03 \x01(\v2\x15.tamp.wire.GenerationR\x06before\"\xa1\x01\n" +
 	"\aVoucher\x12%\n" +
 	"\x02of\x18\x01 \x01(\v2\x15.tamp.wire.GenerationR\x02of\x12-\n" +
 	"\x06keeper\x18\x02 \x01(\v2\x15.tamp.wire.GenerationR\x06keeper\x12\x16\n" +
@@ -2157,10 +2241,11 @@ const file_internal_wire_replica_proto_rawDesc = "" +
 	"\acontext\x18\t \x01(\fR\acontext\x12/\n" +
 	"\bsnapshot\x18\n" +
 	" \x01(\v2\x13.tamp.wire.PositionR\bsnapshot\x12.\n" +
-	"\x05offer\x18\v \x01(\v2\x18.tamp.wire.SnapshotOfferR\x05offer\"=\n" +
+	"\x05offer\x18\v \x01(\v2\x18.tamp.wire.SnapshotOfferR\x05offer\"X\n" +
 	"\rSnapshotOffer\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"Q\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x19\n" +
+	"\aunheard\x18\xd0\x05 \x03(\x04R\aunheard\"Q\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x122\n" +
 	"\tnever_ran\x18\x02 \x03(\v2\x15.tamp.wire.GenerationR\bneverRan\"\xe5\x02\n" +
@@ -2229,7 +2314,7 @@ func file_internal_wire_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_wire_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_wire_replica_proto_goTypes = []any{
 	(Tenure)(0),            // 0: tamp.wire.Tenure
 	(Origin)(0),            // 1: tamp.wire.Origin
@@ -2238,77 +2323,81 @@ var file_internal_wire_replica_proto_goTypes = []any{
 	(*Snapshot)(nil),       // 4: tamp.wire.Snapshot
 	(*Generation)(nil),     // 5: tamp.wire.Generation
 	(*DiskState)(nil),      // 6: tamp.wire.DiskState
-	(*Voucher)(nil),        // 7: tamp.wire.Voucher
-	(*Vouch)(nil),          // 8: tamp.wire.Vouch
-	(*Vouched)(nil),        // 9: tamp.wire.Vouched
-	(*SyncMarker)(nil),     // 10: tamp.wire.SyncMarker
-	(*ReplicaMessage)(nil), // 11: tamp.wire.ReplicaMessage
-	(*Ballot)(nil),         // 12: tamp.wire.Ballot
-	(*RaftMessage)(nil),    // 13: tamp.wire.RaftMessage
-	(*SnapshotOffer)(nil),  // 14: tamp.wire.SnapshotOffer
-	(*Hello)(nil),          // 15: tamp.wire.Hello
-	(*Standing)(nil),       // 16: tamp.wire.Standing
-	(*Fetch)(nil),          // 17: tamp.wire.Fetch
-	(*Fetched)(nil),        // 18: tamp.wire.Fetched
-	(*Hold)(nil),           // 19: tamp.wire.Hold
-	(*Resign)(nil),         // 20: tamp.wire.Resign
-	(*SeatRequest)(nil),    // 21: tamp.wire.SeatRequest
-	(*SeatReply)(nil),      // 22: tamp.wire.SeatReply
+	(*Predecessors)(nil),   // 7: tamp.wire.Predecessors
+	(*Voucher)(nil),        // 8: tamp.wire.Voucher
+	(*Vouch)(nil),          // 9: tamp.wire.Vouch
+	(*Vouched)(nil),        // 10: tamp.wire.Vouched
+	(*SyncMarker)(nil),     // 11: tamp.wire.SyncMarker
+	(*ReplicaMessage)(nil), // 12: tamp.wire.ReplicaMessage
+	(*Ballot)(nil),         // 13: tamp.wire.Ballot
+	(*RaftMessage)(nil),    // 14: tamp.wire.RaftMessage
+	(*SnapshotOffer)(nil),  // 15: tamp.wire.SnapshotOffer
+	(*Hello)(nil),          // 16: tamp.wire.Hello
+	(*Standing)(nil),       // 17: tamp.wire.Standing
+	(*Fetch)(nil),          // 18: tamp.wire.Fetch
+	(*Fetched)(nil),        // 19: tamp.wire.Fetched
+	(*Hold)(nil),           // 20: tamp.wire.Hold
+	(*Resign)(nil),         // 21: tamp.wire.Resign
+	(*SeatRequest)(nil),    // 22: tamp.wire.SeatRequest
+	(*SeatReply)(nil),      // 23: tamp.wire.SeatReply
 }
 var file_internal_wire_replica_proto_depIdxs = []int32{
 	4,  // 0: tamp.wire.DiskState.snapshot:type_name -> tamp.wire.Snapshot
 	1,  // 1: tamp.wire.DiskState.origin:type_name -> tamp.wire.Origin
 	5,  // 2: tamp.wire.DiskState.lives:type_name -> tamp.wire.Generation
-	10, // 3: tamp.wire.DiskState.marker:type_name -> tamp.wire.SyncMarker
-	10, // 4: tamp.wire.DiskState.previous_marker:type_name -> tamp.wire.SyncMarker
+	11, // 3: tamp.wire.DiskState.marker:type_name -> tamp.wire.SyncMarker
+	11, // 4: tamp.wire.DiskState.previous_marker:type_name -> tamp.wire.SyncMarker
 	0,  // 5: tamp.wire.DiskState.tenure:type_name -> tamp.wire.Tenure
-	7,  // 6: tamp.wire.DiskState.voucher:type_name -> tamp.wire.Voucher
-	7,  // 7: tamp.wire.DiskState.kept_vouchers:type_name -> tamp.wire.Voucher
+	8,  // 6: tamp.wire.DiskState.voucher:type_name -> tamp.wire.Voucher
+	8,  // 7: tamp.wire.DiskState.kept_vouchers:type_name -> tamp.wire.Voucher
 	5,  // 8: tamp.wire.DiskState.never_ran:type_name -> tamp.wire.Generation
 	5,  // 9: tamp.wire.DiskState.unclaimed:type_name -> tamp.wire.Generation
-	5,  // 10: tamp.wire.Voucher.of:type_name -> tamp.wire.Generation
-	5,  // 11: tamp.wire.Voucher.keeper:type_name -> tamp.wire.Generation
-	7,  // 12: tamp.wire.Vouch.voucher:type_name -> tamp.wire.Voucher
-	7,  // 13: tamp.wire.Vouched.asked:type_name -> tamp.wire.Voucher
-	5,  // 14: tamp.wire.ReplicaMessage.from:type_name -> tamp.wire.Generation
-	5,  // 15: tamp.wire.ReplicaMessage.to:type_name -> tamp.wire.Generation
-	13, // 16: tamp.wire.ReplicaMessage.raft:type_name -> tamp.wire.RaftMessage
-	15, // 17: tamp.wire.ReplicaMessage.hello:type_name -> tamp.wire.Hello
-	16, // 18: tamp.wire.ReplicaMessage.standing:type_name -> tamp.wire.Standing
-	17, // 19: tamp.wire.ReplicaMessage.fetch:type_name -> tamp.wire.Fetch
-	18, // 20: tamp.wire.ReplicaMessage.fetched:type_name -> tamp.wire.Fetched
-	19, // 21: tamp.wire.ReplicaMessage.hold:type_name -> tamp.wire.Hold
-	20, // 22: tamp.wire.ReplicaMessage.resign:type_name -> tamp.wire.Resign
-	21, // 23: tamp.wire.ReplicaMessage.seat_request:type_name -> tamp.wire.SeatRequest
-	22, // 24: tamp.wire.ReplicaMessage.seat_reply:type_name -> tamp.wire.SeatReply
-	12, // 25: tamp.wire.ReplicaMessage.ballot:type_name -> tamp.wire.Ballot
-	8,  // 26: tamp.wire.ReplicaMessage.vouch:type_name -> tamp.wire.Vouch
-	9,  // 27: tamp.wire.ReplicaMessage.vouched:type_name -> tamp.wire.Vouched
-	5,  // 28: tamp.wire.ReplicaMessage.generations:type_name -> tamp.wire.Generation
-	2,  // 29: tamp.wire.RaftMessage.entries:type_name -> tamp.wire.LogEntry
-	3,  // 30: tamp.wire.RaftMessage.snapshot:type_name -> tamp.wire.Position
-	14, // 31: tamp.wire.RaftMessage.offer:type_name -> tamp.wire.SnapshotOffer
-	5,  // 32: tamp.wire.Hello.never_ran:type_name -> tamp.wire.Generation
-	3,  // 33: tamp.wire.Standing.last:type_name -> tamp.wire.Position
-	1,  // 34: tamp.wire.Standing.origin:type_name -> tamp.wire.Origin
-	5,  // 35: tamp.wire.Standing.generations:type_name -> tamp.wire.Generation
-	3,  // 36: tamp.wire.Standing.barrier:type_name -> tamp.wire.Position
-	5,  // 37: tamp.wire.Standing.predecessor:type_name -> tamp.wire.Generation
-	3,  // 38: tamp.wire.Fetch.after:type_name -> tamp.wire.Position
-	2,  // 39: tamp.wire.Fetched.entries:type_name -> tamp.wire.LogEntry
-	14, // 40: tamp.wire.Fetched.offer:type_name -> tamp.wire.SnapshotOffer
-	5,  // 41: tamp.wire.SeatRequest.never_ran:type_name -> tamp.wire.Generation
-	5,  // 42: tamp.wire.SeatRequest.predecessor:type_name -> tamp.wire.Generation
-	5,  // 43: tamp.wire.SeatRequest.successor:type_name -> tamp.wire.Generation
-	0,  // 44: tamp.wire.SeatReply.tenure:type_name -> tamp.wire.Tenure
-	16, // 45: tamp.wire.SeatReply.standing:type_name -> tamp.wire.Standing
-	3,  // 46: tamp.wire.SeatReply.commit:type_name -> tamp.wire.Position
-	21, // 47: tamp.wire.SeatReply.request:type_name -> tamp.wire.SeatRequest
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	7,  // 10: tamp.wire.DiskState.predecessors:type_name -> tamp.wire.Predecessors
+	5,  // 11: tamp.wire.Predecessors.last:type_name -> tamp.wire.Generation
+	5,  // 12: tamp.wire.Predecessors.before:type_name -> tamp.wire.Generation
+	5,  // 13: tamp.wire.Voucher.of:type_name -> tamp.wire.Generation
+	5,  // 14: tamp.wire.Voucher.keeper:type_name -> tamp.wire.Generation
+	8,  // 15: tamp.wire.Vouch.voucher:type_name -> tamp.wire.Voucher
+	8,  // 16: tamp.wire.Vouched.asked:type_name -> tamp.wire.Voucher
+	5,  // 17: tamp.wire.ReplicaMessage.from:type_name -> tamp.wire.Generation
+	5,  // 18: tamp.wire.ReplicaMessage.to:type_name -> tamp.wire.Generation
+	14, // 19: tamp.wire.ReplicaMessage.raft:type_name -> tamp.wire.RaftMessage
+	16, // 20: tamp.wire.ReplicaMessage.hello:type_name -> tamp.wire.Hello
+	17, // 21: tamp.wire.ReplicaMessage.standing:type_name -> tamp.wire.Standing
+	18, // 22: tamp.wire.ReplicaMessage.fetch:type_name -> tamp.wire.Fetch
+	19, // 23: tamp.wire.ReplicaMessage.fetched:type_name -> tamp.wire.Fetched
+	20, // 24: tamp.wire.ReplicaMessage.hold:type_name -> tamp.wire.Hold
+	21, // 25: tamp.wire.ReplicaMessage.resign:type_name -> tamp.wire.Resign
+	22, // 26: tamp.wire.ReplicaMessage.seat_request:type_name -> tamp.wire.SeatRequest
+	23, // 27: tamp.wire.ReplicaMessage.seat_reply:type_name -> tamp.wire.SeatReply
+	13, // 28: tamp.wire.ReplicaMessage.ballot:type_name -> tamp.wire.Ballot
+	9,  // 29: tamp.wire.ReplicaMessage.vouch:type_name -> tamp.wire.Vouch
+	10, // 30: tamp.wire.ReplicaMessage.vouched:type_name -> tamp.wire.Vouched
+	5,  // 31: tamp.wire.ReplicaMessage.generations:type_name -> tamp.wire.Generation
+	2,  // 32: tamp.wire.RaftMessage.entries:type_name -> tamp.wire.LogEntry
+	3,  // 33: tamp.wire.RaftMessage.snapshot:type_name -> tamp.wire.Position
+	15, // 34: tamp.wire.RaftMessage.offer:type_name -> tamp.wire.SnapshotOffer
+	5,  // 35: tamp.wire.Hello.never_ran:type_name -> tamp.wire.Generation
+	3,  // 36: tamp.wire.Standing.last:type_name -> tamp.wire.Position
+	1,  // 37: tamp.wire.Standing.origin:type_name -> tamp.wire.Origin
+	5,  // 38: tamp.wire.Standing.generations:type_name -> tamp.wire.Generation
+	3,  // 39: tamp.wire.Standing.barrier:type_name -> tamp.wire.Position
+	5,  // 40: tamp.wire.Standing.predecessor:type_name -> tamp.wire.Generation
+	3,  // 41: tamp.wire.Fetch.after:type_name -> tamp.wire.Position
+	2,  // 42: tamp.wire.Fetched.entries:type_name -> tamp.wire.LogEntry
+	15, // 43: tamp.wire.Fetched.offer:type_name -> tamp.wire.SnapshotOffer
+	5,  // 44: tamp.wire.SeatRequest.never_ran:type_name -> tamp.wire.Generation
+	5,  // 45: tamp.wire.SeatRequest.predecessor:type_name -> tamp.wire.Generation
+	5,  // 46: tamp.wire.SeatRequest.successor:type_name -> tamp.wire.Generation
+	0,  // 47: tamp.wire.SeatReply.tenure:type_name -> tamp.wire.Tenure
+	17, // 48: tamp.wire.SeatReply.standing:type_name -> tamp.wire.Standing
+	3,  // 49: tamp.wire.SeatReply.commit:type_name -> tamp.wire.Position
+	22, // 50: tamp.wire.SeatReply.request:type_name -> tamp.wire.SeatRequest
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replica_proto_init() }
@@ -2316,7 +2405,7 @@ func file_internal_wire_replica_proto_init() {
 	if File_internal_wire_replica_proto != nil {
 		return
 	}
-	file_internal_wire_replica_proto_msgTypes[9].OneofWrappers = []any{
+	file_internal_wire_replica_proto_msgTypes[10].OneofWrappers = []any{
 		(*ReplicaMessage_Raft)(nil),
 		(*ReplicaMessage_Hello)(nil),
 		(*ReplicaMessage_Standing)(nil),
@@ -2336,7 +2425,7 @@ func file_internal_wire_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_replica_proto_rawDesc), len(file_internal_wire_replica_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

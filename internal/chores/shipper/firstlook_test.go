@@ -128,7 +128,8 @@ func TestAClusterThatHasLostDisownsNoCommit(t *testing.T) {
 }
 
 func TestAVerdictThatWasWithheldIsRememberedUntilItCouldBeHeard(t *testing.T) {
-	inCluster(t, onebox.Options{}, func(c onebox.Table) {
+	// With the store lease, the other writers would soon wait too.
+	inCluster(t, onebox.Options{}.WithoutStoreLease(), func(c onebox.Table) {
 		upload := c.Upload(c.Do(c.BeginIngest()), 1)
 		c.Stop()
 		c.Store.Before(noWrites)

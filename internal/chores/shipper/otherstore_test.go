@@ -102,7 +102,7 @@ func TestOneMembersEmptyStoreStopsNoShard(t *testing.T) {
 				m.Ingest(1)
 				time.Sleep(10 * time.Second)
 				m.wantNamed(odd)
-				wantService(m.Table, time.Minute)
+				wantService(m.Table, storeLease)
 				m.lead(uint32(odd-1), 3)
 				m.wantAllSaved()
 			})

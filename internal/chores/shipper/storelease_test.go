@@ -42,6 +42,12 @@ func servesFor(c onebox.Table) time.Duration {
 
 func wantService(c onebox.Table, during time.Duration) {
 	c.T.Helper()
+	wantReads(c, during)
+	c.Ingest(1)
+}
+
+func wantReads(c onebox.Table, during time.Duration) {
+	c.T.Helper()
 	for end := time.Now().Add(during); time.Now().Before(end); time.Sleep(250 * time.Millisecond) {
 		eachMember(c, func(member uint64) {
 			c.On(member, c.Shard, func(s *shard.Shard) {
@@ -51,7 +57,6 @@ func wantService(c onebox.Table, during time.Duration) {
 			})
 		})
 	}
-	c.Ingest(1)
 }
 
 func setStoreLease(c onebox.Table, length time.Duration) {
@@ -176,7 +181,10 @@ func TestOneMembersLooksKeepAllServing(t *testing.T) {
 	inCluster(t, options, func(c onebox.Table) {
 		for member := range uint64(3) {
 			only.Store(member + 1)
-			wantService(c, 2*time.Minute)
+			wantReads(c, 2*time.Minute)
+			// Writes go on once that member leads, which the balancer sees to.
+			c.On(c.Leader(c.Shard), c.Shard, func(s *shard.Shard) { s.HandOver(member + 1) })
+			wantService(c, 10*time.Second)
 		}
 	})
 }

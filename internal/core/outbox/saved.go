@@ -22,6 +22,9 @@ const (
 // Preface returns what a snapshot of the present state starts with. It may be empty.
 func (o *Outbox) Preface() []byte {
 	if saved := o.unshipped(maxPrefaceBytes); saved != nil {
+		if oldest := o.oldestChanged(); oldest != nil && !o.IsUndated() {
+			saved.OldestAgeMs = new(oldest.changedAgeMs)
+		}
 		return PrefaceOf(saved)
 	}
 	return nil
@@ -81,6 +84,9 @@ func (o *Outbox) Resume(now time.Duration, ageMs int64, saved *wire.Unshipped) {
 		return
 	}
 	o.cut, o.open = []stretch{{name: saved.GetLink(), count: saved.GetCount()}}, stretch{whole: true, changed: saved.GetChanged(), changedAt: now, changedAgeMs: ageMs}
+	if saved.OldestAgeMs != nil && saved.GetChanged() {
+		o.undatedIn, o.open.changedAgeMs = 0, saved.GetOldestAgeMs()
+	}
 	for _, data := range saved.GetEntries() {
 		o.keep(data)
 	}

@@ -47,6 +47,8 @@ func (g *unsavedGate) isShut() bool {
 func (s *Shard) whyWritesWait() (why string) {
 	c := s.catalog.Reader()
 	switch review := s.reviewUnsaved(); {
+	case review.overdue && s.outbox.IsUndated():
+		why = "writes wait until the changes from before a restart have reached the store"
 	case review.overdue:
 		why = fmt.Sprintf("writes wait, because earlier changes have not reached the store within %v", c.UnsavedBound())
 	case review.applied.IsFull():

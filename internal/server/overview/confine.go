@@ -26,6 +26,9 @@ func Confine(node *tampv1.NodeStatus, prefix string) {
 		if shard.Chain.GetHeldUp() != "" {
 			shard.Chain.HeldUp = withheld
 		}
+		if shard.Chain.GetWritesWait() != "" {
+			shard.Chain.WritesWait = withheld
+		}
 		if shard.Chain.GetLeftFor() != "" {
 			shard.Chain.LeftFor = withheld
 		}

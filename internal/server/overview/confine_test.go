@@ -17,8 +17,9 @@ func fill(m protoreflect.Message, text string) {
 	fields := m.Descriptor().Fields()
 	for i := range fields.Len() {
 		switch f := fields.Get(i); {
+		case f.IsMap() && f.MapKey().Kind() == protoreflect.Uint64Kind && f.MapValue().Kind() == protoreflect.Uint64Kind:
 		case f.IsMap():
-			panic("fill knows no maps")
+			panic("fill knows no maps that can hold text")
 		case f.Kind() == protoreflect.StringKind && f.IsList():
 			m.Mutable(f).List().Append(protoreflect.ValueOfString(text))
 		case f.Kind() == protoreflect.StringKind:

@@ -1693,6 +1693,8 @@ type NodeStatus struct {
 	UnixMs int64 `protobuf:"varint,198,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// The members to which this node has had no connection for a second or more.
 	Unreached []uint64 `protobuf:"varint,199,rep,packed,name=unreached,proto3" json:"unreached,omitempty"`
+	// By the id of each other member: for how long this node has had no connection to it, or 0.
+	UnreachedMs map[uint64]uint64 `protobuf:"bytes,720,rep,name=unreached_ms,json=unreachedMs,proto3" json:"unreached_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Those to which it has none now, however briefly.
 	Unconnected []uint64 `protobuf:"varint,196,rep,packed,name=unconnected,proto3" json:"unconnected,omitempty"`
 	// The requests for new ingests that wait for the ration now, and all that it has delayed since this process started.
@@ -1959,6 +1961,13 @@ func (x *NodeStatus) GetUnixMs() int64 {
 func (x *NodeStatus) GetUnreached() []uint64 {
 	if x != nil {
 		return x.Unreached
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetUnreachedMs() map[uint64]uint64 {
+	if x != nil {
+		return x.UnreachedMs
 	}
 	return nil
 }
@@ -3039,8 +3048,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\tReadyWork\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12\x12\n" +
 	"\x04jobs\x18\x02 \x01(\x04R\x04jobs\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"\xb2\n" +
-	"\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"\xbc\v\n" +
 	"\n" +
 	"NodeStatus\x12*\n" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
@@ -3079,10 +3087,14 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\trationing\x18\xb4\x01 \x01(\bR\trationing\x12$\n" +
 	"\rcopied_folder\x18\xc5\x01 \x01(\bR\fcopiedFolder\x12\x18\n" +
 	"\aunix_ms\x18\xc6\x01 \x01(\x03R\x06unixMs\x12\x1d\n" +
-	"\tunreached\x18\xc7\x01 \x03(\x04R\tunreached\x12!\n" +
+	"\tunreached\x18\xc7\x01 \x03(\x04R\tunreached\x12H\n" +
+	"\funreached_ms\x18\xd0\x05 \x03(\v2$.tamp.v1.NodeStatus.UnreachedMsEntryR\vunreachedMs\x12!\n" +
 	"\vunconnected\x18\xc4\x01 \x03(\x04R\vunconnected\x125\n" +
 	"\x16rationed_calls_waiting\x18\xb5\x01 \x01(\x04R\x14rationedCallsWaiting\x12&\n" +
-	"\x0erationed_calls\x18\xb6\x01 \x01(\x04R\rrationedCalls\"^\n" +
+	"\x0erationed_calls\x18\xb6\x01 \x01(\x04R\rrationedCalls\x1a>\n" +
+	"\x10UnreachedMsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"^\n" +
 	"\bResource\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -3209,7 +3221,7 @@ func file_proto_tamp_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_tamp_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_tamp_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_proto_tamp_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_proto_tamp_v1_cluster_proto_goTypes = []any{
 	(ReplicaState)(0),       // 0: tamp.v1.ReplicaState
 	(FindingKind)(0),        // 1: tamp.v1.FindingKind
@@ -3231,71 +3243,73 @@ var file_proto_tamp_v1_cluster_proto_goTypes = []any{
 	(*Finding)(nil),         // 17: tamp.v1.Finding
 	(*ClusterStatus)(nil),   // 18: tamp.v1.ClusterStatus
 	(*MemberStatus)(nil),    // 19: tamp.v1.MemberStatus
-	(*Member)(nil),          // 20: tamp.v1.Member
-	(*UnreadableTable)(nil), // 21: tamp.v1.UnreadableTable
-	(*ChainStatus)(nil),     // 22: tamp.v1.ChainStatus
-	(Growth)(0),             // 23: tamp.v1.Growth
-	(*Credential)(nil),      // 24: tamp.v1.Credential
-	(*History)(nil),         // 25: tamp.v1.History
-	(*BalancerStatus)(nil),  // 26: tamp.v1.BalancerStatus
-	(*Placement)(nil),       // 27: tamp.v1.Placement
-	(*Table)(nil),           // 28: tamp.v1.Table
-	(*DeepCell)(nil),        // 29: tamp.v1.DeepCell
-	(*HeldBackTable)(nil),   // 30: tamp.v1.HeldBackTable
+	nil,                     // 20: tamp.v1.NodeStatus.UnreachedMsEntry
+	(*Member)(nil),          // 21: tamp.v1.Member
+	(*UnreadableTable)(nil), // 22: tamp.v1.UnreadableTable
+	(*ChainStatus)(nil),     // 23: tamp.v1.ChainStatus
+	(Growth)(0),             // 24: tamp.v1.Growth
+	(*Credential)(nil),      // 25: tamp.v1.Credential
+	(*History)(nil),         // 26: tamp.v1.History
+	(*BalancerStatus)(nil),  // 27: tamp.v1.BalancerStatus
+	(*Placement)(nil),       // 28: tamp.v1.Placement
+	(*Table)(nil),           // 29: tamp.v1.Table
+	(*DeepCell)(nil),        // 30: tamp.v1.DeepCell
+	(*HeldBackTable)(nil),   // 31: tamp.v1.HeldBackTable
 }
 var file_proto_tamp_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: tamp.v1.Settings.store:type_name -> tamp.v1.Store
 	5,  // 1: tamp.v1.Settings.blocked:type_name -> tamp.v1.BuildList
 	4,  // 2: tamp.v1.Settings.store_move:type_name -> tamp.v1.StoreMove
-	20, // 3: tamp.v1.Genesis.members:type_name -> tamp.v1.Member
+	21, // 3: tamp.v1.Genesis.members:type_name -> tamp.v1.Member
 	3,  // 4: tamp.v1.Genesis.settings:type_name -> tamp.v1.Settings
 	7,  // 5: tamp.v1.Genesis.cloned_from:type_name -> tamp.v1.Parent
 	0,  // 6: tamp.v1.ShardStatus.state:type_name -> tamp.v1.ReplicaState
-	21, // 7: tamp.v1.ShardStatus.unreadable_tables:type_name -> tamp.v1.UnreadableTable
-	22, // 8: tamp.v1.ShardStatus.chain:type_name -> tamp.v1.ChainStatus
+	22, // 7: tamp.v1.ShardStatus.unreadable_tables:type_name -> tamp.v1.UnreadableTable
+	23, // 8: tamp.v1.ShardStatus.chain:type_name -> tamp.v1.ChainStatus
 	7,  // 9: tamp.v1.ShardStatus.cloned_from:type_name -> tamp.v1.Parent
 	9,  // 10: tamp.v1.ShardStatus.ready:type_name -> tamp.v1.ReadyWork
-	23, // 11: tamp.v1.ShardStatus.finished_growth:type_name -> tamp.v1.Growth
+	24, // 11: tamp.v1.ShardStatus.finished_growth:type_name -> tamp.v1.Growth
 	6,  // 12: tamp.v1.NodeStatus.genesis:type_name -> tamp.v1.Genesis
-	24, // 13: tamp.v1.NodeStatus.caller:type_name -> tamp.v1.Credential
+	25, // 13: tamp.v1.NodeStatus.caller:type_name -> tamp.v1.Credential
 	3,  // 14: tamp.v1.NodeStatus.settings:type_name -> tamp.v1.Settings
 	8,  // 15: tamp.v1.NodeStatus.shards:type_name -> tamp.v1.ShardStatus
-	25, // 16: tamp.v1.NodeStatus.history:type_name -> tamp.v1.History
+	26, // 16: tamp.v1.NodeStatus.history:type_name -> tamp.v1.History
 	12, // 17: tamp.v1.NodeStatus.detail:type_name -> tamp.v1.NodeDetail
 	11, // 18: tamp.v1.NodeStatus.resources:type_name -> tamp.v1.Resource
-	26, // 19: tamp.v1.NodeStatus.balancer:type_name -> tamp.v1.BalancerStatus
-	27, // 20: tamp.v1.NodeStatus.placement:type_name -> tamp.v1.Placement
+	27, // 19: tamp.v1.NodeStatus.balancer:type_name -> tamp.v1.BalancerStatus
+	28, // 20: tamp.v1.NodeStatus.placement:type_name -> tamp.v1.Placement
 	8,  // 21: tamp.v1.NodeStatus.moving:type_name -> tamp.v1.ShardStatus
-	15, // 22: tamp.v1.NodeDetail.workers:type_name -> tamp.v1.Worker
-	28, // 23: tamp.v1.NodeDetail.worst_tables:type_name -> tamp.v1.Table
-	14, // 24: tamp.v1.NodeDetail.commit_seconds:type_name -> tamp.v1.Histogram
-	14, // 25: tamp.v1.NodeDetail.start_delay_seconds:type_name -> tamp.v1.Histogram
-	14, // 26: tamp.v1.NodeDetail.batch_commands:type_name -> tamp.v1.Histogram
-	16, // 27: tamp.v1.NodeDetail.diagnosis:type_name -> tamp.v1.Diagnosis
-	13, // 28: tamp.v1.NodeDetail.backlogs:type_name -> tamp.v1.Backlog
-	29, // 29: tamp.v1.NodeDetail.deep_cells:type_name -> tamp.v1.DeepCell
-	30, // 30: tamp.v1.NodeDetail.held_back_tables:type_name -> tamp.v1.HeldBackTable
-	28, // 31: tamp.v1.Diagnosis.table:type_name -> tamp.v1.Table
-	17, // 32: tamp.v1.Diagnosis.findings:type_name -> tamp.v1.Finding
-	1,  // 33: tamp.v1.Finding.kind:type_name -> tamp.v1.FindingKind
-	6,  // 34: tamp.v1.ClusterStatus.genesis:type_name -> tamp.v1.Genesis
-	19, // 35: tamp.v1.ClusterStatus.members:type_name -> tamp.v1.MemberStatus
-	27, // 36: tamp.v1.ClusterStatus.placement:type_name -> tamp.v1.Placement
-	8,  // 37: tamp.v1.ClusterStatus.shards:type_name -> tamp.v1.ShardStatus
-	8,  // 38: tamp.v1.ClusterStatus.totals:type_name -> tamp.v1.ShardStatus
-	15, // 39: tamp.v1.ClusterStatus.workers:type_name -> tamp.v1.Worker
-	28, // 40: tamp.v1.ClusterStatus.worst_tables:type_name -> tamp.v1.Table
-	29, // 41: tamp.v1.ClusterStatus.deep_cells:type_name -> tamp.v1.DeepCell
-	30, // 42: tamp.v1.ClusterStatus.held_back_tables:type_name -> tamp.v1.HeldBackTable
-	25, // 43: tamp.v1.ClusterStatus.history:type_name -> tamp.v1.History
-	16, // 44: tamp.v1.ClusterStatus.diagnosis:type_name -> tamp.v1.Diagnosis
-	26, // 45: tamp.v1.ClusterStatus.balancer:type_name -> tamp.v1.BalancerStatus
-	10, // 46: tamp.v1.MemberStatus.status:type_name -> tamp.v1.NodeStatus
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	20, // 22: tamp.v1.NodeStatus.unreached_ms:type_name -> tamp.v1.NodeStatus.UnreachedMsEntry
+	15, // 23: tamp.v1.NodeDetail.workers:type_name -> tamp.v1.Worker
+	29, // 24: tamp.v1.NodeDetail.worst_tables:type_name -> tamp.v1.Table
+	14, // 25: tamp.v1.NodeDetail.commit_seconds:type_name -> tamp.v1.Histogram
+	14, // 26: tamp.v1.NodeDetail.start_delay_seconds:type_name -> tamp.v1.Histogram
+	14, // 27: tamp.v1.NodeDetail.batch_commands:type_name -> tamp.v1.Histogram
+	16, // 28: tamp.v1.NodeDetail.diagnosis:type_name -> tamp.v1.Diagnosis
+	13, // 29: tamp.v1.NodeDetail.backlogs:type_name -> tamp.v1.Backlog
+	30, // 30: tamp.v1.NodeDetail.deep_cells:type_name -> tamp.v1.DeepCell
+	31, // 31: tamp.v1.NodeDetail.held_back_tables:type_name -> tamp.v1.HeldBackTable
+	29, // 32: tamp.v1.Diagnosis.table:type_name -> tamp.v1.Table
+	17, // 33: tamp.v1.Diagnosis.findings:type_name -> tamp.v1.Finding
+	1,  // 34: tamp.v1.Finding.kind:type_name -> tamp.v1.FindingKind
+	6,  // 35: tamp.v1.ClusterStatus.genesis:type_name -> tamp.v1.Genesis
+	19, // 36: tamp.v1.ClusterStatus.members:type_name -> tamp.v1.MemberStatus
+	28, // 37: tamp.v1.ClusterStatus.placement:type_name -> tamp.v1.Placement
+	8,  // 38: tamp.v1.ClusterStatus.shards:type_name -> tamp.v1.ShardStatus
+	8,  // 39: tamp.v1.ClusterStatus.totals:type_name -> tamp.v1.ShardStatus
+	15, // 40: tamp.v1.ClusterStatus.workers:type_name -> tamp.v1.Worker
+	29, // 41: tamp.v1.ClusterStatus.worst_tables:type_name -> tamp.v1.Table
+	30, // 42: tamp.v1.ClusterStatus.deep_cells:type_name -> tamp.v1.DeepCell
+	31, // 43: tamp.v1.ClusterStatus.held_back_tables:type_name -> tamp.v1.HeldBackTable
+	26, // 44: tamp.v1.ClusterStatus.history:type_name -> tamp.v1.History
+	16, // 45: tamp.v1.ClusterStatus.diagnosis:type_name -> tamp.v1.Diagnosis
+	27, // 46: tamp.v1.ClusterStatus.balancer:type_name -> tamp.v1.BalancerStatus
+	10, // 47: tamp.v1.MemberStatus.status:type_name -> tamp.v1.NodeStatus
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_cluster_proto_init() }
@@ -3318,7 +3332,7 @@ func file_proto_tamp_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_tamp_v1_cluster_proto_rawDesc), len(file_proto_tamp_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
