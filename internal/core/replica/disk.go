@@ -100,7 +100,7 @@ func (r *Replica) nextWrite() *Write {
 			Origin: r.origin, Lives: slices.Clone(r.generations),
 			Seat: r.seat, Tenure: r.handover.tenure, Handover: r.handover.request,
 			Voucher: r.vouchers.own, KeptVouchers: r.vouchers.kept, Growth: int32(l.growth), Unclaimed: r.handover.unclaimed,
-			Trusted: r.trusted,
+			Trusted: r.trusted, Predecessors: r.storedPredecessors(),
 		},
 	}
 	if earlier := r.handover.neverRan; r.handover.standsIn {

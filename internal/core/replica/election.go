@@ -27,6 +27,8 @@ type election struct {
 	leader uint64
 	// timer counts down to a campaign. candidacies counts those since there was last a leader.
 	timer, candidacies uint64
+	// resignedIn is the term in which this member last gave up the lead, and began to wait for a follower to take it.
+	resignedIn uint64
 	// stoodAt is the tick at which the last candidacy began. A leader expects no reply before tick repliesDue.
 	stoodAt, repliesDue uint64
 	// Only on a leader: the ticks that Raft has had in this term, the term's first entry, and how its own disk keeps up.
@@ -147,6 +149,16 @@ func (r *Replica) heardMajority(ticks uint64) bool {
 	return r.isQuorum(true, func(p *peer) bool { return r.ticks-p.heardAt < ticks+r.slackFor(p) })
 }
 
+// unheard returns the members that have not answered this leader lately, or at all.
+func (r *Replica) unheard() (members []uint64) {
+	for _, p := range r.peers {
+		if max(p.votedIn, p.repliedIn) < r.log.term || r.ticks-p.heardAt >= timing.ResignTicks+r.slackFor(p) {
+			members = append(members, p.member)
+		}
+	}
+	return members
+}
+
 func (r *Replica) tickLeader(now time.Duration) {
 	// CheckQuorum looks at fixed windows, so it can take two of them to notice.
 	if !r.heardMajority(timing.ResignTicks) && r.ticks >= r.election.repliesDue {
@@ -203,9 +215,18 @@ func (r *Replica) resign() {
 
 // announceResignation spares the followers their timeout, if they can still hear this member.
 func (r *Replica) announceResignation() {
-	r.election.timer = 2 * timing.MaxElectionTicks
+	r.election.timer, r.election.resignedIn = 2*timing.MaxElectionTicks, r.log.term
 	for _, p := range r.peers {
 		r.send(p, &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Resign{Resign: &wire.Resign{Term: r.log.term}}})
+	}
+}
+
+// standAgainIfAhead ends that wait once a follower asks for a vote that this member must refuse, since its log is shorter.
+// The two may be all that is left of the group, and then only this member can lead.
+func (r *Replica) standAgainIfAhead(request *wire.RaftMessage) {
+	e, theirs := &r.election, position{Term: request.GetLogTerm(), Index: request.GetIndex()}
+	if e.resignedIn == r.log.term && e.leader == raft.None && !theirs.Covers(r.log.last()) {
+		e.timer = min(e.timer, 1)
 	}
 }
 

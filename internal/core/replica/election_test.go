@@ -355,3 +355,17 @@ func BenchmarkCommit(b *testing.B) {
 		w.run(ms)
 	}
 }
+
+func TestALeaderThatHasResignedDoesNotWaitForAFollowerThatIsBehind(t *testing.T) {
+	for seed := range uint64(16) {
+		w := running(t, seed, 3)
+		behind, other := w.followers()[0], w.followers()[1]
+		w.isolate(behind, true, true)
+		w.run(time.Second)
+		other.crash()
+		w.run(500 * ms)
+		w.heal()
+		before := w.lineage(0).count
+		w.require(t, w.runUntil(450*ms, func() bool { return w.lineage(0).count > before }), "the only member that can lead is slow to")
+	}
+}

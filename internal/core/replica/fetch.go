@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -15,7 +16,7 @@ const holdEveryTicks, holdTicks = 8, 120
 
 // fetch is another member's state on its way here.
 type fetch struct {
-	file uint64
+	file, donor uint64
 	// least is an index that the state includes. term is this member's when the fetch began.
 	least, term uint64
 	// These are set when it arrives.
@@ -64,6 +65,10 @@ func (r *Replica) receiveOffer(p *peer, m *wire.RaftMessage) {
 	probe := r.fromLeader(pb.MsgApp, p.id, m.GetTerm())
 	probe.Index, probe.LogTerm = &shared.Index, &shared.Term
 	r.step(probe)
+	// The leader may need this member for a majority, so a copy from a member that has gone silent must not hold it up.
+	if f := r.snapshots.fetch; f != nil && f.snapshot == nil && shared.Index < m.GetIndex() && slices.Contains(m.GetOffer().GetUnheard(), f.donor) {
+		r.dropFetch()
+	}
 	// The leader may only have been out of date, as it is after this member's recovery.
 	// The reply to the probe then lets it go on from its log.
 	if shared.Index < m.GetIndex() && r.snapshots.fetch == nil {
@@ -73,7 +78,7 @@ func (r *Replica) receiveOffer(p *peer, m *wire.RaftMessage) {
 
 func (r *Replica) fetchSnapshot(from *peer, offer *wire.SnapshotOffer) {
 	file := r.newFile()
-	r.snapshots.fetch = &fetch{file: file, least: offer.GetIndex(), term: r.log.term}
+	r.snapshots.fetch = &fetch{file: file, donor: from.member, least: offer.GetIndex(), term: r.log.term}
 	r.chores = append(r.chores, func() { r.env.FetchSnapshot(from.member, offer.GetTicket(), file) })
 	r.sendHolds()
 }

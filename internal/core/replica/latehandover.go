@@ -19,13 +19,34 @@ import (
 // census's own has not, or it would be over. So the holder's state is the seat's latest.
 //
 // A new holder that restarts begins another generation. Its sync marker shows that the last never ran, so the others look past
-// that one, and a grant to it is void. A holder without its marker, or a member that has restarted, leaves the census to wait.
+// that one, and a grant to it is void. The other members store what they knew, so a restart of their
+// processes changes nothing. A holder or a member without its marker leaves the census to wait.
 
 // A census remembers this many of its earlier generations.
 const maxNeverRan = 16
 
 func isAmong(generation *wire.Generation, some []*wire.Generation) bool {
 	return slices.ContainsFunc(some, func(other *wire.Generation) bool { return recovery.SameGeneration(generation, other) })
+}
+
+// storedPredecessors returns what a late handover may yet need of this replica's memory.
+func (r *Replica) storedPredecessors() (stored []*wire.Predecessors) {
+	for _, p := range r.peers {
+		ofAnother := func(g *wire.Generation) bool { return g != nil && g.GetHolder() != r.generations[p.place].GetHolder() }
+		if ofAnother(p.predecessor) || ofAnother(p.beforePredecessor) {
+			stored = append(stored, &wire.Predecessors{Seat: p.id, Last: p.predecessor, Before: p.beforePredecessor})
+		}
+	}
+	return stored
+}
+
+// recallPredecessors is only for a disk that the sync marker vouches for. An older one may have missed a generation that ran.
+func (r *Replica) recallPredecessors(stored []*wire.Predecessors) {
+	for _, s := range stored {
+		if p := r.peer(s.GetSeat()); p != nil {
+			p.predecessor, p.beforePredecessor = s.GetLast(), s.GetBefore()
+		}
+	}
 }
 
 // departUnasked leaves the group on a peer's word that another member has the seat.

@@ -202,3 +202,24 @@ func (s *storm) loseNewHolder(n *node) {
 }
 
 func TestNothingAppliedIsLostInLateHandovers(t *testing.T) { runStorms(t, newLateHandoverStorm) }
+
+func TestALateHandoverSurvivesARestartOfTheMemberThatVouchesForIt(t *testing.T) {
+	for seed := range uint64(16) {
+		w := running(t, seed, 3)
+		witness, old, third := w.leader(), w.followers()[0], w.followers()[1]
+		old.crash()
+		to := w.beginCensus(t, old)
+		third.crash()
+		for _, n := range [][]*node{{witness, to}, {to, witness, to}}[seed%2] {
+			w.run(time.Second)
+			n.crash()
+			n.start()
+		}
+		w.run(time.Second)
+		old.start()
+		before := w.lineage(0).count
+		if !w.runUntil(5*time.Second, func() bool { return w.lineage(0).count > before }) {
+			t.Fatalf("seed %d: a minority is down and no disk is lost, but nothing commits: %s", seed, w.describe())
+		}
+	}
+}

@@ -62,6 +62,7 @@ func (r *Replica) receiveRaft(p *peer, m *wire.RaftMessage) {
 	if r.raft == nil {
 		return
 	}
+	p.predecessor, p.beforePredecessor = nil, nil // Its generation runs, so no census asks for those.
 	kind := pb.MessageType(m.GetType())
 	switch kind {
 	case pb.MsgApp, pb.MsgHeartbeat, pb.MsgSnap, pb.MsgReadIndexResp, pb.MsgTimeoutNow:
@@ -73,7 +74,7 @@ func (r *Replica) receiveRaft(p *peer, m *wire.RaftMessage) {
 		}
 	case pb.MsgAppResp, pb.MsgHeartbeatResp:
 		if m.GetTerm() == r.log.term {
-			p.heardAt = r.ticks
+			p.heardAt, p.repliedIn = r.ticks, r.log.term
 		}
 	case pb.MsgVoteResp:
 		if !m.GetReject() {
@@ -81,7 +82,9 @@ func (r *Replica) receiveRaft(p *peer, m *wire.RaftMessage) {
 		}
 	case pb.MsgVote:
 		r.yieldToRival(p, m)
-	case pb.MsgPreVote, pb.MsgPreVoteResp, pb.MsgReadIndex:
+	case pb.MsgPreVote:
+		r.standAgainIfAhead(m)
+	case pb.MsgPreVoteResp, pb.MsgReadIndex:
 	default:
 		return
 	}
@@ -205,7 +208,7 @@ func (r *Replica) toWire(m *pb.Message) *wire.ReplicaMessage {
 	}
 	if m.GetType() == pb.MsgSnap {
 		out.Snapshot, out.Offer, out.Index = recovery.PositionOf(r.log.snapshot).Wire(), r.offer(), r.log.base.Index
-		r.peer(m.GetTo()).offeredAt = r.ticks
+		out.Offer.Unheard, r.peer(m.GetTo()).offeredAt = r.unheard(), r.ticks
 	}
 	return &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Raft{Raft: out}}
 }

@@ -195,7 +195,7 @@ func (r *Replica) tickRecovery() {
 func (r *Replica) receiveHello(p *peer, hello *wire.Hello) {
 	p.owed = hello
 	if isAmong(p.predecessor, hello.GetNeverRan()) {
-		p.predecessor, p.beforePredecessor = p.beforePredecessor, nil
+		p.predecessor, p.beforePredecessor, r.disk.dirty = p.beforePredecessor, nil, true
 	}
 	// In a group of three, a barrier would need both of the others, as the census does.
 	if r.leads() && len(r.log.firstSeats()) > 3 && p.barrier.Term != r.log.term && r.propose(nil) {

@@ -70,6 +70,8 @@ type peer struct {
 	outside    bool
 	// heard is set once the seat has spoken to this boot.
 	heard bool
+	// repliedIn is the last term in which it answered this replica's entries or heartbeats.
+	repliedIn uint64
 	// owed is the Hello that awaits its Standing.
 	owed *wire.Hello
 	// replaying is from the peer's latest message.
@@ -174,6 +176,7 @@ func (r *Replica) boot(state *wire.DiskState, marker *wire.SyncMarker) {
 	case r.vouchers.owesClaim() && (intact || lostMarker):
 		r.claimVoucher(intact)
 	case intact:
+		r.recallPredecessors(state.GetPredecessors())
 		r.startAfterWrite()
 	case r.cfg.TrustDisk && len(r.peers) > 0 && recovery.Trustable(state, marker):
 		r.trusted = true

@@ -162,3 +162,18 @@ func TestAShardSendsOnlyItsShareOfALink(t *testing.T) {
 		t.Errorf("a follower that acknowledges nothing was sent %d bytes, want about %d", each, share)
 	}
 }
+
+func TestACopyFromASilentMemberDoesNotHoldUpTheNextLeader(t *testing.T) {
+	for seed := range uint64(8) {
+		w := running(t, seed, 3)
+		n := fallBehind(w)
+		w.fetchTime = 5 * time.Second // That is how long a node waits for a silent donor.
+		n.start()
+		w.run(500 * ms)
+		w.fetchTime = 0
+		w.isolate(w.leader(), true, true)
+		w.run(100 * ms)
+		before := w.lineage(0).count
+		w.require(t, w.runUntil(2*time.Second, func() bool { return w.lineage(0).count > before }), "a sound majority commits nothing")
+	}
+}
