@@ -122,6 +122,7 @@ func (n *Node) Status() *tampv1.NodeStatus {
 	status.Genesis, status.Id, status.Ready, status.Serving = m.genesis, m.id, n.Ready(), n.Serving()
 	status.Placement, status.Addresses = m.placement(), n.Addresses().Addresses
 	status.Unreached, status.Unconnected = m.transport.Unreached(), m.transport.Unconnected()
+	status.UnreachedMs = m.transport.UnreachedMs()
 	m.door.describe(status)
 	status.StoredLevel = n.folder.Level()
 	status.Balancer = m.balancer.status.Load()

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,6 +19,75 @@ func MendAfter(settings *tampv1.Settings) time.Duration {
 		return defaultMendAfter
 	}
 	return time.Duration(settings.GetMendAfterMs()) * time.Millisecond
+}
+
+// silenceForMost reports whether most of the members that answer cannot reach one that does not, and since when they say so.
+// So one cut link takes nobody's replicas, and a new leader of shard 0 does not start the wait afresh.
+// A member of an earlier release does not say, and counts as agreeing with the mover.
+func (r *round) silenceForMost(member uint64) (length time.Duration, lost bool) {
+	if r.isUp(member) {
+		return 0, false
+	}
+	var silences []uint64
+	for _, status := range r.statuses {
+		if ms, says := status.GetUnreachedMs()[member]; ms > 0 || !says {
+			silences = append(silences, ms)
+		}
+	}
+	most := len(r.statuses)/2 + 1
+	if len(silences) < most {
+		return 0, false
+	}
+	slices.Sort(silences)
+	return time.Duration(silences[len(silences)-most]) * time.Millisecond, true
+}
+
+// passOverFullTargets finds another member for a dead member's seat, if the planned one has no room. The shard is a replica
+// short meanwhile, which matters more than an even layout.
+func (r *round) passOverFullTargets() {
+	for shard, s := range r.Shards {
+		for _, seat := range s.Seats {
+			if seat.IsMoving() || s.IsGrowing() || !r.dead[seat.Holder] || r.shouldHoldSeats(seat.Holder) || ShortOf(r.statuses[seat.Target]) == "" {
+				continue
+			}
+			if to := r.standIn(uint32(shard), seat); to != nil {
+				seat.Target = to.Id
+				// The shard's other moves were planned around the first target, and could now crowd a zone.
+				for _, other := range s.Seats {
+					if r.shouldHoldSeats(other.Holder) {
+						other.Target = 0
+					}
+				}
+			}
+		}
+	}
+}
+
+// standIn returns the member with the fewest seats that can take one more, within the rule for zones, or nil.
+func (r *round) standIn(shard uint32, seat *tampv1.Seat) (best *tampv1.Member) {
+	members, load := active(r.Placement), map[uint64]int{}
+	for _, s := range r.Shards {
+		for _, each := range s.Seats {
+			load[cmp.Or(each.Target, each.Holder)]++
+		}
+	}
+	mostInAZone := max(r.ReplicasWanted()/2, crowding(members, r.ReplicasWanted()))
+	for _, m := range members {
+		inZone, fits := 1, r.isUp(m.Id) && ShortOf(r.statuses[m.Id]) == "" && r.SeatOf(shard, m.Id) == nil
+		for _, other := range r.Shards[shard].Seats {
+			next := other.Holder
+			if !r.shouldHoldSeats(next) {
+				next = cmp.Or(other.Target, next)
+			}
+			if fits = fits && next != m.Id; other != seat && sameZone(m, r.Member(next)) {
+				inZone++
+			}
+		}
+		if fits && inZone <= mostInAZone && (best == nil || load[m.Id] < load[best.Id]) {
+			best = m
+		}
+	}
+	return best
 }
 
 // noteReturns gives absent members seats again. Each must first have heard of its absence, and so dropped the replicas that it has lost.

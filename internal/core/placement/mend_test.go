@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // zoned returns a settled fleet with a member for each letter, which names its zone, and mending after a minute.
@@ -82,5 +84,59 @@ func TestAnAbsentMemberCanBeRemovedButNotOneThatIsNeededInItsPlace(t *testing.T)
 	f.remove("n1")
 	if f.settle(); !f.Member(1).IsRemoved() {
 		t.Errorf("the placement is %v", f.Placement)
+	}
+}
+
+func TestAChangeOfTheMoverDoesNotPutOffAMend(t *testing.T) {
+	f := zoned(t, "    ", 3)
+	diedAt := f.now
+	f.down[4] = true
+	f.amend = func(s *tampv1.NodeStatus) {
+		s.UnreachedMs = map[uint64]uint64{4: uint64((f.now - diedAt).Milliseconds())}
+	}
+	for range 5 {
+		if f.moves > 0 && f.now-diedAt < time.Minute {
+			t.Fatal("seats move within a minute")
+		}
+		f.mover = Mover{MendAfter: time.Minute}
+		f.run(20)
+	}
+	if left := ShardsOf(f.Placement, 4); len(left) > 0 {
+		t.Errorf("the dead member still has %v", left)
+	}
+}
+
+func TestAMemberThatOnlyTheMoverCannotReachKeepsItsSeats(t *testing.T) {
+	f := zoned(t, "      ", 3)
+	diedAt, othersMs := f.now, uint64(0)
+	f.down[5] = true
+	f.amend = func(s *tampv1.NodeStatus) {
+		if s.UnreachedMs = map[uint64]uint64{5: othersMs}; s.Id == 1 {
+			s.UnreachedMs[5] = uint64((f.now - diedAt).Milliseconds())
+		}
+	}
+	f.run(300)
+	othersMs = 2000 // It restarts.
+	if f.run(2); f.moves > 0 || f.Member(5).Absent {
+		t.Errorf("after %d moves, the placement is %v", f.moves, f.Placement)
+	}
+}
+
+func TestAMendPassesOverAMemberWithNoRoom(t *testing.T) {
+	for _, zones := range []string{"      ", "abcabcabc", "aabbccd"} {
+		for full := uint64(2); full <= uint64(len(zones)); full++ {
+			f := zoned(t, zones, 3)
+			f.down[1] = true
+			f.amend = func(s *tampv1.NodeStatus) {
+				if s.Id == full {
+					s.Resources = []*tampv1.Resource{{Name: "disk", UsedBytes: 1, LimitBytes: 1}}
+				}
+			}
+			had := len(ShardsOf(f.Placement, full))
+			f.run(200)
+			if len(ShardsOf(f.Placement, 1)) > 0 || len(ShardsOf(f.Placement, full)) > had || zones[0] != ' ' && f.crowding() > 1 {
+				t.Errorf("zones %q, n%d is full: the placement is %v", zones, full, f.Placement.Shards)
+			}
+		}
 	}
 }

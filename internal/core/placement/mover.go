@@ -23,8 +23,8 @@ const (
 type Mover struct {
 	// MendAfter is how long a member must be dead before it counts as absent. 0 means never.
 	MendAfter time.Duration
-	// By member: when it was first seen to be silent, and to have no seat left.
-	silentSince, emptySince map[uint64]time.Duration
+	// By member: when it was first seen to be silent, to be so for most members, and to have no seat left.
+	silentSince, lostSince, emptySince map[uint64]time.Duration
 }
 
 // A round is one look at the cluster, and the changes that follow from it.
@@ -42,12 +42,14 @@ func (m *Mover) Next(now time.Duration, p *tampv1.Placement, statuses []*tampv1.
 		r.statuses[status.GetId()] = status
 	}
 	if m.silentSince == nil {
-		m.silentSince, m.emptySince = map[uint64]time.Duration{}, map[uint64]time.Duration{}
+		m.silentSince, m.lostSince, m.emptySince = map[uint64]time.Duration{}, map[uint64]time.Duration{}, map[uint64]time.Duration{}
 	}
 	var longDead []*tampv1.Member
 	for _, member := range r.Current() {
 		silence := lasted(m.silentSince, member.Id, !r.isUp(member.Id), now)
-		if r.dead[member.Id] = silence >= deadAfter; m.MendAfter > 0 && silence >= max(m.MendAfter, deadAfter) && !paused {
+		ofMost, lost := r.silenceForMost(member.Id)
+		ofMost = max(ofMost, lasted(m.lostSince, member.Id, lost, now))
+		if r.dead[member.Id] = max(silence, ofMost) >= deadAfter; m.MendAfter > 0 && ofMost >= max(m.MendAfter, deadAfter) && !paused {
 			longDead = append(longDead, member)
 		}
 		// It must have heard that it has no seat before it can have sent its clients away.
@@ -67,6 +69,7 @@ func (m *Mover) Next(now time.Duration, p *tampv1.Placement, statuses []*tampv1.
 		r.followGrowth(shard)
 	}
 	if !paused {
+		r.passOverFullTargets()
 		r.startMoves()
 	}
 	if proto.Equal(r.Placement, p) {

@@ -23,6 +23,8 @@ type fleet struct {
 	slow, paused bool
 	resources    []*tampv1.Resource
 	moves        int
+	// amend, if it is set, may change each member's status.
+	amend func(*tampv1.NodeStatus)
 	// sitting is the member that last ran each seat.
 	sitting map[[2]uint64]uint64
 }
@@ -105,6 +107,9 @@ func (f *fleet) run(rounds int) {
 				if seat := f.SeatOf(shard, m.Id); f.runs(shard, seat) == m.Id {
 					status.Shards = append(status.Shards, &tampv1.ShardStatus{Shard: shard, Seat: seat.Id, SeatEpoch: seat.Epoch, Leader: 1, FinishedGrowth: f.finished(shard)})
 				}
+			}
+			if f.amend != nil {
+				f.amend(status)
 			}
 			if !f.down[m.Id] {
 				statuses = append(statuses, status)

@@ -44,9 +44,9 @@ type link struct {
 	// heartbeats is set on the replicas' lane. That link runs while this one is connected.
 	heartbeats *link
 	connected  atomic.Bool
-	// down is set from the warning of an outage until its end.
-	down    atomic.Bool
-	backlog backlog
+	// downSince is set from the warning of an outage until its end.
+	downSince atomic.Pointer[time.Time]
+	backlog   backlog
 	// silentPings counts those since the connection's last receipt.
 	silentPings atomic.Int32
 
@@ -92,7 +92,7 @@ func (l *link) run(ctx context.Context, failed func(broken bool)) {
 				l.logger.Info("peer is reachable")
 			}
 			wait, reported = minRedialWait, ""
-			l.down.Store(false)
+			l.downSince.Store(nil)
 		})
 		if ctx.Err() != nil {
 			return
@@ -113,7 +113,7 @@ func (l *link) run(ctx context.Context, failed func(broken bool)) {
 		// One line for each kind of failure, not for each attempt.
 		if kind := status.Code(err).String(); kind != reported && time.Since(lostAt) >= reportOutageAfter {
 			reported = kind
-			l.down.Store(true)
+			l.downSince.CompareAndSwap(nil, new(lostAt))
 			l.logger.Warn("peer is unreachable; redialling", "address", l.peer.address(), "cause", status.Convert(err).Message())
 		}
 		select {
