@@ -82,8 +82,13 @@ func countFolders(seats []*tampv1.Seat, statuses []*tampv1.NodeStatus) (copies, 
 	return copies, originals
 }
 
+const renewHomeEvery = 500 * time.Millisecond
+
 // settleHome makes this node's data folder count as an original, once none of its shards needs to know that it is a copy.
-func settleHome(ctx context.Context, n *node.Node, service *api.Service, dir string, log *slog.Logger) {
+//
+// A trusted disk is marked again and again. A tool that puts a backup back over the folder skips the files that have not changed
+// since, so a mark from the node's start would stay in place, and vouch for the old log beside it.
+func settleHome(ctx context.Context, n *node.Node, service *api.Service, dir string, trusted bool, log *slog.Logger) {
 	select {
 	case <-n.Started():
 	case <-ctx.Done():
@@ -105,8 +110,14 @@ func settleHome(ctx context.Context, n *node.Node, service *api.Service, dir str
 		}
 	}
 	service.CopiedFolder.Store(false)
-	if err := home.Settle(dir); err != nil {
-		log.Warn("cannot mark the data folder, so a copy of it may not be noticed", "error", err)
+	for failed := false; ; {
+		err := home.Settle(dir)
+		if err != nil && !failed {
+			log.Warn("cannot mark the data folder, so a copy of it may not be noticed", "error", err)
+		}
+		if failed = err != nil; !trusted || !(chores.Machine{}).Sleep(ctx, renewHomeEvery) {
+			return
+		}
 	}
 }
 

@@ -83,7 +83,14 @@ func write(dir string, textOf func(path string) string) error {
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	return os.Rename(file.Name(), filepath.Join(dir, fileName))
+	if err := os.Rename(file.Name(), filepath.Join(dir, fileName)); err != nil {
+		return err
+	}
+	folder, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
 }
 
 func inodeOf(path string) string {
