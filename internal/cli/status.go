@@ -34,7 +34,7 @@ type statusCmd struct {
 }
 
 func (*statusCmd) Help() string {
-	return "It needs no quorum. The exit status is 1 unless some node is ready to serve every shard, and each has a sound replica."
+	return "It needs no quorum. The exit status is 1 unless some node is ready to serve every shard, each has a sound replica, and none refuses reads or writes for want of its store."
 }
 
 func (c *statusCmd) Run(ctx context.Context, out *console) error {
@@ -81,11 +81,8 @@ func (c *statusCmd) show(ctx context.Context, cl *client.Client, nodes addresses
 	} else {
 		err = c.print(w, status)
 	}
-	if err == nil && len(overview.Unmended(status)) > 0 {
-		return errors.New("a shard has no sound replica that is up to date")
-	}
 	if err == nil && !status.Ready {
-		return errors.New("no node is ready: a majority of the members must be up, connected and recovered")
+		return errors.New(overview.WhyNotReady(status))
 	}
 	return err
 }

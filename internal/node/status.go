@@ -125,7 +125,7 @@ func (n *Node) Status() *tampv1.NodeStatus {
 	status.UnreachedMs = m.transport.UnreachedMs()
 	m.door.describe(status)
 	status.StoredLevel = n.folder.Level()
-	status.Balancer = m.balancer.status.Load()
+	status.Balancer, status.LacksStore = m.balancer.status.Load(), m.balancer.store.Load().Lacks
 	ctx, cancel := context.WithTimeout(n.ctx, statusPatience)
 	defer cancel()
 	asked := n.now()

@@ -56,7 +56,12 @@ func (s State) HasLost() bool { return s.in(Lost, Halted) }
 func (s State) MayWrite() bool { return s.in(Open, Copy, Migrating) }
 
 // MayRead reports whether tables may be listed.
-func (s State) MayRead() bool { return !s.in(AwaitingTakeover, Lost, Halted) }
+func (s State) MayRead() bool { return AllowsReads(s.Phase()) }
+
+// AllowsReads is MayRead for a phase.
+func AllowsReads(phase tampv1.ChainPhase) bool {
+	return phase != AwaitingTakeover && phase != Lost && phase != Halted
+}
 
 // MayShip reports whether a leader that has a turn may write links.
 func (s State) MayShip() bool {

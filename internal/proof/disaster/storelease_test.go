@@ -30,7 +30,10 @@ func withStoreLease(config local.Config, length time.Duration) local.Config {
 
 func (o operator) awaitEndOfStoreLease() {
 	o.t.Helper()
-	o.await("the store lease to end", func() bool { return strings.Contains(o.tamp("status"), "The store lease has ended") })
+	o.await("the store lease to end", func() bool {
+		said, err := o.run("", "status")
+		return err != nil && strings.Contains(said, "The store lease has ended")
+	})
 }
 
 func (o operator) get(path string) (status int, body string) {

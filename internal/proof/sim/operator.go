@@ -43,10 +43,11 @@ func (o *operator) ask(record *check.Admin, cmd *wire.Command, done func(*wire.O
 			o.ask(record, cmd, done)
 			return
 		}
-		// A shard takes no write from an override until its takeover, nor from a cold start until its first look, nor without its store lease. A client tries again.
+		// A shard takes no write from an override until its takeover, nor from a cold start until its first look, nor without its store lease,
+		// nor while its earlier changes may be overdue. A client tries again.
 		closed := slices.ContainsFunc(o.groups, func(g *group) bool { return g.closedAt >= sent }) ||
 			outcome.GetRefusal().GetReason() == catalog.AwaitFirstLook().GetRefusal().GetReason() ||
-			strings.Contains(outcome.GetRefusal().GetReason(), "store lease")
+			strings.Contains(outcome.GetRefusal().GetReason(), "store lease") || strings.HasPrefix(outcome.GetRefusal().GetReason(), "writes wait")
 		if refusal := outcome.GetRefusal(); closed && refusal.GetCode() == tampv1.RefusalCode_REFUSAL_CODE_THROTTLED {
 			o.reach("call held back after an override")
 			o.after(time.Duration(refusal.GetRetryAfterMs())*ms, func() { o.ask(record, cmd, done) })

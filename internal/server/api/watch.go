@@ -37,7 +37,7 @@ type watch struct {
 func (w *watch) describe(status *tampv1.NodeStatus) {
 	status.StartedUnixMs, status.Settings = w.startedMs.Load(), cmp.Or(status.Settings, w.settings.Load())
 	if trouble := w.storeTrouble.Load(); trouble != nil {
-		status.Warnings = append(status.Warnings, "cannot use the store: "+*trouble)
+		status.Warnings, status.LacksStore = append(status.Warnings, "cannot use the store: "+*trouble), true
 	}
 }
 
@@ -77,7 +77,7 @@ func (s *Service) takeReadings(ctx context.Context) {
 			continue
 		}
 		// Gathering now, and not only when someone asks, lets the past outlast a restart of each member in turn.
-		if !gathered && cluster.Ready {
+		if !gathered && s.node.Ready() {
 			s.gatherHistory(ctx)
 			gathered = true
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/placement"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/table"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -32,7 +33,8 @@ const (
 	isBehind     = "is behind"
 )
 
-const noLeader = "There is no leader"
+// The beginnings of some warnings, which a History looks for.
+const noLeader, jobsAreReady, callsWait = "There is no leader", "Jobs of the format", "Reads and writes wait"
 
 // unsound says why a member cannot be counted on for a shard, or returns "".
 func (c *cluster) unsound(member uint64, leader *tampv1.ShardStatus) string {
@@ -116,6 +118,29 @@ func (c *cluster) shardRisk(member uint64, group []uint64, leader *tampv1.ShardS
 	case !c.connected(sound, len(group)/2+1):
 		return "would lose the majority, since the other members cannot all reach each other"
 	}
+	return c.writeRisk(member, sound, len(group)/2+1)
+}
+
+// writeRisk says why a majority that remains could not take writes or renew its store lease. It passes a stop that makes
+// nothing worse, so that members can be restarted in turn to mend a trouble that all have.
+func (c *cluster) writeRisk(member uint64, remaining []uint64, majority int) string {
+	var short, cutOff []string
+	for _, other := range remaining {
+		status := statusOf(c.ClusterStatus, other)
+		if resource := placement.ShortOf(status); resource != "" {
+			short = append(short, c.Placement.Name(other)+" is short of "+resource)
+		}
+		if status.GetLacksStore() {
+			cutOff = append(cutOff, c.Placement.Name(other))
+		}
+	}
+	switch own := statusOf(c.ClusterStatus, member); {
+	case own == nil:
+	case len(cutOff) == len(remaining) && !own.GetLacksStore():
+		return "would stop, since " + english.WordSeries(cutOff, "and") + " cannot use the store"
+	case len(remaining)-len(short) == majority-1 && placement.ShortOf(own) == "":
+		return "would refuse writes, since " + english.WordSeries(short, "and")
+	}
 	return ""
 }
 
@@ -159,6 +184,11 @@ func (c *cluster) warn() {
 	if len(leaderless) > 0 {
 		warn(noLeader+" for %s. A majority of a shard's members must be up, connected and recovered.", shards(leaderless))
 	}
+	// An outage comes before the members' troubles, which mostly follow from it.
+	ofChains := chainWarnings(c.Shards)
+	if len(c.StoppedShards)+len(c.ReadOnlyShards) > 0 {
+		c.Warnings, ofChains = append(c.Warnings, ofChains...), nil
+	}
 	for _, m := range c.Members {
 		switch recovery := Recovery(m.Status); {
 		case m.Status == nil:
@@ -184,7 +214,7 @@ func (c *cluster) warn() {
 			warn("%s %s.", m.Name, warning)
 		}
 	}
-	c.Warnings = slices.Concat(c.Warnings, unreadableWarnings(c.Shards), c.mendWarnings(), linkWarnings(c.Balancer), c.clockWarnings(), c.zoneWarnings(), chainWarnings(c.Shards), garbageWarnings(c.Shards), salvageWarnings(c.Totals))
+	c.Warnings = slices.Concat(c.Warnings, unreadableWarnings(c.Shards), c.mendWarnings(), linkWarnings(c.Balancer), c.clockWarnings(), c.zoneWarnings(), ofChains, garbageWarnings(c.Shards), salvageWarnings(c.Totals))
 	for _, s := range c.Shards {
 		for _, member := range s.Diverged {
 			warn(`The replica of shard %d on %s differs from the others, so the shard deletes nothing. See "Replicas differ" in the runbook.`,
@@ -200,9 +230,9 @@ func (c *cluster) warn() {
 	unserved := c.unservedFormats()
 	for _, format := range unserved {
 		if plain, packed := strings.CutSuffix(format, table.PacksCapability); !packed {
-			warn(`Jobs of the format %q are ready, and no worker can take them. Start "tamp worker", or see "tamp status --workers".`, format)
+			warn(jobsAreReady+` %q are ready, and no worker can take them. Start "tamp worker", or see "tamp status --workers".`, format)
 		} else if !slices.Contains(unserved, plain) {
-			warn(`Jobs of the format %q are ready in tables with packs, and no worker that reads packs can take them. Start this release's "tamp worker".`, plain)
+			warn(jobsAreReady+` %q are ready in tables with packs, and no worker that reads packs can take them. Start this release's "tamp worker".`, plain)
 		}
 	}
 	c.Warnings = append(c.Warnings, heldBackWarnings(c.HeldBackTables)...)
@@ -265,6 +295,13 @@ func (c *cluster) diagnose(table string) *tampv1.Diagnosis {
 		}}}
 	}
 	d := statusOf(c.ClusterStatus, leader.Leader).GetDetail().GetDiagnosis()
+	// Its tables may be those of a history that another cluster has replaced.
+	if why := whyStopped(leader); why != "" {
+		return &tampv1.Diagnosis{Findings: []*tampv1.Finding{{
+			Kind: tampv1.FindingKind_FINDING_KIND_NO_STORE,
+			Text: fmt.Sprintf("Nothing can start or commit in its shard, %d. %s", id, sentence(why)),
+		}}}
+	}
 	if d == nil {
 		return &tampv1.Diagnosis{Findings: []*tampv1.Finding{{
 			Kind: tampv1.FindingKind_FINDING_KIND_NO_ANSWER,
@@ -281,6 +318,9 @@ func (c *cluster) diagnose(table string) *tampv1.Diagnosis {
 		if f.Kind == tampv1.FindingKind_FINDING_KIND_THROTTLED {
 			f.Text = c.withSoundAdvice(f.Text, table, catalog.WorkKind(d.Table.GetSpec()))
 		}
+	}
+	if why := leader.GetChain().GetWritesWait(); why != "" {
+		d.Findings = append(d.Findings, &tampv1.Finding{Kind: tampv1.FindingKind_FINDING_KIND_THROTTLED, Text: sentence(why)})
 	}
 	explainDownsampling(d)
 	explainSmallFiles(d)

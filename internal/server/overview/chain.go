@@ -69,6 +69,46 @@ func chainWarnings(all []*tampv1.ShardStatus) (warnings []string) {
 	return append(warnings, text+` See "Changes are not reaching the store" in the runbook.`)
 }
 
+// whyStopped says why a replica refuses every call about a table, or returns "". It leaves out the moment for which a
+// replica that has just started or moved waits for its first look.
+func whyStopped(s *tampv1.ShardStatus) string {
+	switch chain := s.GetChain(); {
+	case !chainstate.AllowsReads(chain.GetPhase()):
+		return catalog.DescribePhase(s.Shard, chain)
+	case chain.GetNoStoreLease() != "":
+		return chain.GetNoStoreLease()
+	case chain.GetAwaitsLook() && chain.GetLate():
+		return cmp.Or(chain.GetTrouble(), "the store has yet to be read")
+	}
+	return ""
+}
+
+// findStopped lists the shards that refuse calls for want of their store.
+func (c *cluster) findStopped() {
+	for _, s := range c.Shards {
+		switch {
+		case !leads(s):
+		case whyStopped(s) != "":
+			c.StoppedShards = append(c.StoppedShards, s.Shard)
+		case s.GetChain().GetWritesWait() != "":
+			c.ReadOnlyShards = append(c.ReadOnlyShards, s.Shard)
+		}
+	}
+}
+
+// WhyNotReady is for a cluster that is not ready.
+func WhyNotReady(c *tampv1.ClusterStatus) string {
+	switch {
+	case len(Unmended(c)) > 0:
+		return "a shard has no sound replica that is up to date"
+	case len(c.StoppedShards) > 0:
+		return "no table is served in " + shards(c.StoppedShards) + ", for want of the store"
+	case len(c.ReadOnlyShards) > 0:
+		return "writes wait in " + shards(c.ReadOnlyShards) + ", until earlier changes have reached the store"
+	}
+	return "no node is ready: a majority of the members must be up, connected and recovered"
+}
+
 // storeLeaseWarnings names the shards that serve no table for want of the lease, once for each of the two causes.
 func storeLeaseWarnings(all []*tampv1.ShardStatus) (warnings []string) {
 	for _, afterRecovery := range []bool{false, true} {
@@ -80,7 +120,7 @@ func storeLeaseWarnings(all []*tampv1.ShardStatus) (warnings []string) {
 			}
 		}
 		if len(waiting) > 0 {
-			warnings = append(warnings, fmt.Sprintf(`Reads and writes wait in %s. %s See "The store lease has ended" in the runbook.`, shards(waiting), sentence(why)))
+			warnings = append(warnings, fmt.Sprintf(callsWait+` in %s. %s See "The store lease has ended" in the runbook.`, shards(waiting), sentence(why)))
 		}
 	}
 	return warnings

@@ -27,7 +27,7 @@ func Confine(node *tampv1.NodeStatus, prefix string) {
 			shard.Chain.HeldUp = withheld
 		}
 		if shard.Chain.GetWritesWait() != "" {
-			shard.Chain.WritesWait = withheld
+			shard.Chain.WritesWait = "writes wait for the store, and " + withheld
 		}
 		if shard.Chain.GetLeftFor() != "" {
 			shard.Chain.LeftFor = withheld

@@ -25,7 +25,7 @@ func Readiness(c *tampv1.ClusterStatus, node *tampv1.NodeStatus) string {
 	var unable []uint32
 	unmended := Unmended(c)
 	for _, s := range node.GetShards() {
-		if s.Damaged || slices.Contains(unmended, s.Shard) {
+		if s.Damaged || whyStopped(s) != "" || slices.Contains(unmended, s.Shard) {
 			unable = append(unable, s.Shard)
 		}
 	}

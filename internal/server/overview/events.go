@@ -58,6 +58,10 @@ func (t *teller) wouldShow(now *tampv1.Standing, warning string) bool {
 			return i >= len(now.StartedUnixMs) || now.StartedUnixMs[i] != 0 || !slices.Contains(t.placement.Current(), m)
 		}
 	}
+	isOutage := func(other string) bool { return strings.HasPrefix(other, callsWait) }
+	if strings.HasPrefix(warning, jobsAreReady) && slices.ContainsFunc(now.Warnings, isOutage) { // No worker asks for a job then.
+		return false
+	}
 	return !now.Partial || strings.HasPrefix(warning, noLeader)
 }
 

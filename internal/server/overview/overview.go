@@ -46,7 +46,8 @@ func Join(genesis *tampv1.Genesis, placement *tampv1.Placement, members []*tampv
 		c.WorstTables = append(c.WorstTables, m.Status.GetDetail().GetWorstTables()...)
 		m.StopRisk = c.stopRisk(m.Id)
 	}
-	c.Ready = c.Ready && len(Unmended(c.ClusterStatus)) == 0
+	c.findStopped()
+	c.Ready = c.Ready && len(Unmended(c.ClusterStatus))+len(c.StoppedShards)+len(c.ReadOnlyShards) == 0
 	c.rankTables()
 	c.joinDepth()
 	c.Moves = c.describeMoves()

@@ -36,6 +36,14 @@ func healthy(nodes int, shards, replicas uint32) (*tampv1.Genesis, members) {
 
 func (m members) down(i int) { m[i-1].Status, m[i-1].Error = nil, "gone" }
 
+func (m members) lacksStore(i int) {
+	m[i-1].Status.LacksStore, m[i-1].Status.Warnings = true, []string{"cannot use the store"}
+}
+
+func (m members) lacksRoom(i int) {
+	m[i-1].Status.Resources, m[i-1].Status.Warnings = []*tampv1.Resource{{Name: "disk", UsedBytes: 2, LimitBytes: 1}}, []string{"is short of disk"}
+}
+
 func (m members) recovering(i int) {
 	m[i-1].Status.Shards[0].State = tampv1.ReplicaState_REPLICA_STATE_RECOVERING
 }
@@ -58,6 +66,12 @@ func TestAStopIsAllowedOnlyIfEveryShardKeepsASoundMajority(t *testing.T) {
 		"one of five down":         {5, 1, 5, func(m members) { m.down(5) }, "n1 n2 n3 n4 n5"},
 		"two of five down":         {5, 1, 5, func(m members) { m.down(4); m.down(5) }, "n4 n5"},
 		"one of five recovering":   {5, 1, 5, func(m members) { m.recovering(5) }, "n5"},
+		"one has the store":        {3, 1, 3, func(m members) { m.lacksStore(2); m.lacksStore(3) }, "n2 n3"},
+		"two have the store":       {3, 1, 3, func(m members) { m.lacksStore(2) }, "n1 n2 n3"},
+		"none has the store":       {3, 1, 3, func(m members) { m.lacksStore(1); m.lacksStore(2); m.lacksStore(3) }, "n1 n2 n3"},
+		"one has no room":          {3, 1, 3, func(m members) { m.lacksRoom(3) }, "n3"},
+		"two have no room":         {3, 1, 3, func(m members) { m.lacksRoom(2); m.lacksRoom(3) }, "n1 n2 n3"},
+		"two of five have no room": {5, 1, 5, func(m members) { m.lacksRoom(4); m.lacksRoom(5) }, "n4 n5"},
 		"one down in other groups": {6, 2, 3, func(m members) { m.down(6) }, "n1 n2 n3 n6"},
 	} {
 		genesis, all := healthy(c.nodes, c.shards, c.replicas)

@@ -50,3 +50,10 @@ func TestTheEndOfALackOfWorkersIsNotToldAsTheEndOfTheJobs(t *testing.T) {
 		t.Error(events)
 	}
 }
+
+func TestAnOutageOfTheStoreDoesNotEndALackOfWorkers(t *testing.T) {
+	events := eventsOfLast(`Jobs of the format "text" are ready, and no worker can take them.`, "Reads and writes wait in shard 0. The store lease has ended.")
+	if len(events) != 1 || strings.Contains(events[0].Text, "no worker") {
+		t.Error(events)
+	}
+}

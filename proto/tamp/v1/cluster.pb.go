@@ -117,30 +117,33 @@ const (
 	FindingKind_FINDING_KIND_DEEP FindingKind = 50
 	// Reads must open many small files, and merging will leave most of them.
 	FindingKind_FINDING_KIND_SMALL_FILES FindingKind = 60
+	// The shard serves no table for want of its store. This is then the only finding.
+	FindingKind_FINDING_KIND_NO_STORE FindingKind = 720
 )
 
 // Enum value maps for FindingKind.
 var (
 	FindingKind_name = map[int32]string{
-		0:  "FINDING_KIND_UNSPECIFIED",
-		1:  "FINDING_KIND_NO_LEADER",
-		2:  "FINDING_KIND_PAUSED",
-		3:  "FINDING_KIND_THROTTLED",
-		4:  "FINDING_KIND_BUILD_BLOCKED",
-		5:  "FINDING_KIND_NO_WORKER",
-		6:  "FINDING_KIND_QUARANTINED",
-		7:  "FINDING_KIND_FAILING",
-		8:  "FINDING_KIND_READY",
-		9:  "FINDING_KIND_MERGING",
-		10: "FINDING_KIND_RESTING",
-		11: "FINDING_KIND_NOTHING_TO_MERGE",
-		12: "FINDING_KIND_OWN_PLANNER",
-		13: "FINDING_KIND_NO_ANSWER",
-		30: "FINDING_KIND_JOINING",
-		14: "FINDING_KIND_DELETING_ROWS",
-		40: "FINDING_KIND_DOWNSAMPLING",
-		50: "FINDING_KIND_DEEP",
-		60: "FINDING_KIND_SMALL_FILES",
+		0:   "FINDING_KIND_UNSPECIFIED",
+		1:   "FINDING_KIND_NO_LEADER",
+		2:   "FINDING_KIND_PAUSED",
+		3:   "FINDING_KIND_THROTTLED",
+		4:   "FINDING_KIND_BUILD_BLOCKED",
+		5:   "FINDING_KIND_NO_WORKER",
+		6:   "FINDING_KIND_QUARANTINED",
+		7:   "FINDING_KIND_FAILING",
+		8:   "FINDING_KIND_READY",
+		9:   "FINDING_KIND_MERGING",
+		10:  "FINDING_KIND_RESTING",
+		11:  "FINDING_KIND_NOTHING_TO_MERGE",
+		12:  "FINDING_KIND_OWN_PLANNER",
+		13:  "FINDING_KIND_NO_ANSWER",
+		30:  "FINDING_KIND_JOINING",
+		14:  "FINDING_KIND_DELETING_ROWS",
+		40:  "FINDING_KIND_DOWNSAMPLING",
+		50:  "FINDING_KIND_DEEP",
+		60:  "FINDING_KIND_SMALL_FILES",
+		720: "FINDING_KIND_NO_STORE",
 	}
 	FindingKind_value = map[string]int32{
 		"FINDING_KIND_UNSPECIFIED":      0,
@@ -162,6 +165,7 @@ var (
 		"FINDING_KIND_DOWNSAMPLING":     40,
 		"FINDING_KIND_DEEP":             50,
 		"FINDING_KIND_SMALL_FILES":      60,
+		"FINDING_KIND_NO_STORE":         720,
 	}
 )
 
@@ -1695,6 +1699,8 @@ type NodeStatus struct {
 	Unreached []uint64 `protobuf:"varint,199,rep,packed,name=unreached,proto3" json:"unreached,omitempty"`
 	// By the id of each other member: for how long this node has had no connection to it, or 0.
 	UnreachedMs map[uint64]uint64 `protobuf:"bytes,720,rep,name=unreached_ms,json=unreachedMs,proto3" json:"unreached_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The store refuses this node, or does not answer it, as far as it has lately asked.
+	LacksStore bool `protobuf:"varint,721,opt,name=lacks_store,json=lacksStore,proto3" json:"lacks_store,omitempty"`
 	// Those to which it has none now, however briefly.
 	Unconnected []uint64 `protobuf:"varint,196,rep,packed,name=unconnected,proto3" json:"unconnected,omitempty"`
 	// The requests for new ingests that wait for the ration now, and all that it has delayed since this process started.
@@ -1970,6 +1976,13 @@ func (x *NodeStatus) GetUnreachedMs() map[uint64]uint64 {
 		return x.UnreachedMs
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetLacksStore() bool {
+	if x != nil {
+		return x.LacksStore
+	}
+	return false
 }
 
 func (x *NodeStatus) GetUnconnected() []uint64 {
@@ -2559,8 +2572,11 @@ type ClusterStatus struct {
 	Genesis *Genesis               `protobuf:"bytes,1,opt,name=genesis,proto3" json:"genesis,omitempty"`
 	// The member that gathered it.
 	Id uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
-	// True if some member is ready to serve, and no replica is unmended.
+	// True if some member is ready to serve, no replica is unmended, and no shard refuses calls for want of its store.
 	Ready bool `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`
+	// The shards that serve no table for want of their store, and those that take no writes for that reason.
+	StoppedShards  []uint32 `protobuf:"varint,720,rep,packed,name=stopped_shards,json=stoppedShards,proto3" json:"stopped_shards,omitempty"`
+	ReadOnlyShards []uint32 `protobuf:"varint,721,rep,packed,name=read_only_shards,json=readOnlyShards,proto3" json:"read_only_shards,omitempty"`
 	// Those that have not been removed, by id.
 	Members   []*MemberStatus `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
 	Placement *Placement      `protobuf:"bytes,140,opt,name=placement,proto3" json:"placement,omitempty"`
@@ -2650,6 +2666,20 @@ func (x *ClusterStatus) GetReady() bool {
 		return x.Ready
 	}
 	return false
+}
+
+func (x *ClusterStatus) GetStoppedShards() []uint32 {
+	if x != nil {
+		return x.StoppedShards
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetReadOnlyShards() []uint32 {
+	if x != nil {
+		return x.ReadOnlyShards
+	}
+	return nil
 }
 
 func (x *ClusterStatus) GetMembers() []*MemberStatus {
@@ -3048,7 +3078,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\tReadyWork\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12\x12\n" +
 	"\x04jobs\x18\x02 \x01(\x04R\x04jobs\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"\xbc\v\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\"\xde\v\n" +
 	"\n" +
 	"NodeStatus\x12*\n" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
@@ -3088,7 +3118,9 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\rcopied_folder\x18\xc5\x01 \x01(\bR\fcopiedFolder\x12\x18\n" +
 	"\aunix_ms\x18\xc6\x01 \x01(\x03R\x06unixMs\x12\x1d\n" +
 	"\tunreached\x18\xc7\x01 \x03(\x04R\tunreached\x12H\n" +
-	"\funreached_ms\x18\xd0\x05 \x03(\v2$.tamp.v1.NodeStatus.UnreachedMsEntryR\vunreachedMs\x12!\n" +
+	"\funreached_ms\x18\xd0\x05 \x03(\v2$.tamp.v1.NodeStatus.UnreachedMsEntryR\vunreachedMs\x12 \n" +
+	"\vlacks_store\x18\xd1\x05 \x01(\bR\n" +
+	"lacksStore\x12!\n" +
 	"\vunconnected\x18\xc4\x01 \x03(\x04R\vunconnected\x125\n" +
 	"\x16rationed_calls_waiting\x18\xb5\x01 \x01(\x04R\x14rationedCallsWaiting\x12&\n" +
 	"\x0erationed_calls\x18\xb6\x01 \x01(\x04R\rrationedCalls\x1a>\n" +
@@ -3143,11 +3175,13 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12\x1e\n" +
 	"\n" +
 	"capability\x18\x03 \x01(\tR\n" +
-	"capability\"\x9b\a\n" +
+	"capability\"\xee\a\n" +
 	"\rClusterStatus\x12*\n" +
 	"\agenesis\x18\x01 \x01(\v2\x10.tamp.v1.GenesisR\agenesis\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05ready\x18\x03 \x01(\bR\x05ready\x12/\n" +
+	"\x05ready\x18\x03 \x01(\bR\x05ready\x12&\n" +
+	"\x0estopped_shards\x18\xd0\x05 \x03(\rR\rstoppedShards\x12)\n" +
+	"\x10read_only_shards\x18\xd1\x05 \x03(\rR\x0ereadOnlyShards\x12/\n" +
 	"\amembers\x18\x04 \x03(\v2\x15.tamp.v1.MemberStatusR\amembers\x121\n" +
 	"\tplacement\x18\x8c\x01 \x01(\v2\x12.tamp.v1.PlacementR\tplacement\x12\x15\n" +
 	"\x05moves\x18\x8d\x01 \x01(\tR\x05moves\x12,\n" +
@@ -3185,7 +3219,7 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x17REPLICA_STATE_CANDIDATE\x10\x03\x12\x18\n" +
 	"\x14REPLICA_STATE_LEADER\x10\x04\x12\x1a\n" +
 	"\x16REPLICA_STATE_ARRIVING\x10\x05\x12\x1a\n" +
-	"\x16REPLICA_STATE_DEPARTED\x10\x06*\xa7\x04\n" +
+	"\x16REPLICA_STATE_DEPARTED\x10\x06*\xc3\x04\n" +
 	"\vFindingKind\x12\x1c\n" +
 	"\x18FINDING_KIND_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16FINDING_KIND_NO_LEADER\x10\x01\x12\x17\n" +
@@ -3206,7 +3240,8 @@ const file_proto_tamp_v1_cluster_proto_rawDesc = "" +
 	"\x1aFINDING_KIND_DELETING_ROWS\x10\x0e\x12\x1d\n" +
 	"\x19FINDING_KIND_DOWNSAMPLING\x10(\x12\x15\n" +
 	"\x11FINDING_KIND_DEEP\x102\x12\x1c\n" +
-	"\x18FINDING_KIND_SMALL_FILES\x10<B2Z0github.com/quarrystone/tamp/proto/tamp/v1;tampv1b\x06proto3"
+	"\x18FINDING_KIND_SMALL_FILES\x10<\x12\x1a\n" +
+	"\x15FINDING_KIND_NO_STORE\x10\xd0\x05B2Z0github.com/quarrystone/tamp/proto/tamp/v1;tampv1b\x06proto3"
 
 var (
 	file_proto_tamp_v1_cluster_proto_rawDescOnce sync.Once

@@ -5,9 +5,10 @@ const WORKERS_SHOWN = 100;
 const SHARDS_NAMED = 4;
 const MOVES_SHOWN = 5;
 
-export function summary({ id, genesis, members, ready, warnings, tables }) {
+export function summary({ id, genesis, members, ready, warnings, tables, stopped_shards = [], read_only_shards = [] }) {
   const up = members.filter((member) => member.status).length;
-  const health = !ready ? badge("bad", "Not serving") : warnings.length > 0 ? badge("warn", plural(warnings.length, "warning")) : badge("good", "Healthy");
+  const outage = read_only_shards.length > 0 && stopped_shards.length === 0 ? "Writes wait" : "Not serving";
+  const health = !ready ? badge("bad", outage) : warnings.length > 0 ? badge("warn", plural(warnings.length, "warning")) : badge("good", "Healthy");
   const self = members.find((member) => member.id === id);
   return [health, dim(`${up} of ${plural(members.length, "member")} up · ${plural(genesis.shards, "shard")} · seen from `, name(self.name)),
     tables !== "" && badge("accent", ["only tables ", name(`${tables}*`)], "Your credential is limited to these. Plots and totals are of the whole cluster.")];
@@ -146,8 +147,13 @@ export function tables(list, slots, ifEmpty) {
   ], ifEmpty);
 }
 
+// Only leaders rank their tables, and only while they serve them.
+const isWhole = ({ genesis, shards, stopped_shards = [] }) => stopped_shards.length === 0 && shards.filter(({ state }) => word(state) === "leader").length === genesis.shards;
+
 // A member of an earlier release sends neither list.
-export function depth({ deep_cells = [], held_back_tables = [] }) {
+export function depth(overview) {
+  const { deep_cells = [], held_back_tables = [], totals } = overview;
+  const none = totals.merging_paused_tables > 0 ? "No cell is above its target, apart from any in paused tables." : "No cell is above its target.";
   return [
     heading("Deepest cells", "one for each table that is above its target"),
     grid(deep_cells, [
@@ -157,7 +163,7 @@ export function depth({ deep_cells = [], held_back_tables = [] }) {
       ["Runs", (c) => count(c.runs), "number"],
       ["Waiting", (c) => `${count(c.waiting_runs)} / ${count(c.target_runs)}`, "number"],
       ["Writers may add", (c) => (c.allowed_runs_per_second > 0 ? badge("warn", `${rate(c.allowed_runs_per_second)}/s`) : "any number")],
-    ], "No cell is above its target."),
+    ], isWhole(overview) ? none : "None is known."),
     held_back_tables.length > 0 && grid(held_back_tables, [
       ["Held back", (t) => tableLink(t.table)],
       ["Writers", (t) => count(t.waiting_writers), "number"],
@@ -167,9 +173,9 @@ export function depth({ deep_cells = [], held_back_tables = [] }) {
   ];
 }
 
-// Only leaders rank their tables.
-export function worst({ genesis, shards, worst_tables, slots }) {
-  const whole = shards.filter(({ state }) => word(state) === "leader").length === genesis.shards;
+export function worst(overview) {
+  const { worst_tables, slots } = overview;
+  const whole = isWhole(overview);
   return [
     heading("Worst tables", whole ? "by backlog" : badge("warn", "only of shards that have a leader")),
     tables(worst_tables, slots, whole ? "No table has a backlog." : "None is known."),

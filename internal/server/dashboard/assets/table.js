@@ -6,7 +6,7 @@ const ROW_PX = 640;
 const PAGE_CELLS = 32;
 
 const findingTones = {
-  "no leader": "bad", "build blocked": "bad", "no worker": "bad", quarantined: "bad",
+  "no leader": "bad", "no store": "bad", "build blocked": "bad", "no worker": "bad", quarantined: "bad",
   paused: "warn", throttled: "warn", deep: "warn", "small files": "warn", failing: "warn", merging: "good", ready: "accent", joining: "good", downsampling: "accent", "deleting rows": "accent",
 };
 
