@@ -10,4 +10,4 @@
 
 **Test.** `TestAMemberThatSavesInACopyOfTheBucketFindsItselfOut`, `TestOneMembersEmptyStoreStopsNoShard` and `TestAMemberWithAnotherStoreGivesUpItsShardsAndClientsAtOnce`.
 
-**Cost.** Up to four listings every 5 s for each busy member, and two every 50 s for an idle one. News of a real rollback waits up to 4 s for a member that does not answer.
+**Cost.** Up to four listings every 5 s for each busy member, and two every 50 s for an idle one. News of a real rollback waits for another member's listing, and at most a quarter of a second more.

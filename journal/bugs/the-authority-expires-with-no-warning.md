@@ -1,4 +1,4 @@
-# The authority expires with no warning (open)
+# The authority expires with no warning
 
 **Found by** a model that tested the unchanged programs.
 
@@ -6,6 +6,6 @@
 
 **Cause.** A node has only its own certificates, and `tamp secure` does not look at the authority's date.
 
-**Fix.** None was tried, for lack of time. Ending each certificate with its authority would give the usual warning, and signing with an expired one should be refused.
+**Fix.** `tamp secure` ends each certificate no later than its authority, so the usual warning comes 30 days before. It refuses an authority that has expired. A certificate that was issued before this fix keeps its own date.
 
-**Test.** `TestKnownBugNothingWarnsThatTheAuthorityExpires`.
+**Test.** `TestANodesCertificateEndsNoLaterThanItsAuthority` and `TestAnExpiredAuthoritySignsNothing`.

@@ -18,6 +18,11 @@ func (s *Shipper) leadOfFirst() time.Duration {
 	return firstsLead - min(2*firstsLead, 4*s.start.reading)
 }
 
+// watch returns how long a cold start waits for another copy's link. A copy can win in no shorter silence of its original's.
+func (v view) watch(longest time.Duration) time.Duration {
+	return min(longest, max(2*v.shipEvery(), leastWatch))
+}
+
 // heedHints favours an original over its copy. A copy has had a cold start, and waits for the original to write a link.
 func (s *Shipper) heedHints(ctx context.Context, v view, head *chain.Head) error {
 	if s.cfg.MayClaim != nil {
@@ -32,7 +37,7 @@ func (s *Shipper) heedHints(ctx context.Context, v view, head *chain.Head) error
 	if s.id == catalog.ClusterShard {
 		waited = s.since(s.unhinderedAt) // The head would show a link from before this replica led.
 	}
-	left := min(s.cfg.Watch, max(2*v.shipEvery(), leastWatch)) - waited
+	left := v.watch(s.cfg.Watch) - waited
 	switch {
 	case s.id == catalog.ClusterShard && left > 0:
 		return waiting{"after a cold start, it first watches the store for another copy of the cluster", min(left, 4*askEvery)}

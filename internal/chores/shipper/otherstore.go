@@ -29,6 +29,8 @@ import (
 const (
 	// A member that has saved a link compares stores this often. One that has a doubt does so sooner, and any other later.
 	compareEvery, compareInDoubtEvery, compareIdleEvery = beat, time.Second, 50 * time.Second
+	// Once one member has missed a link too, the others get this long. Shards serve beside a store that may be wrong meanwhile.
+	lastAnswerPatience = 250 * time.Millisecond
 )
 
 var errOtherStore = errors.New("this member's address for the store leads to another store than the other members'")
@@ -176,6 +178,8 @@ func (s *Shipper) anyHas(ctx context.Context, lookers []Looker, look *tampv1.Sto
 			if heard.Store(true); link.isIn(paths) {
 				found.Store(true)
 				end()
+			} else {
+				time.AfterFunc(lastAnswerPatience, end)
 			}
 		}
 		return nil

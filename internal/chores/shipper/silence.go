@@ -11,7 +11,8 @@ import (
 	"github.com/quarrystone/tamp/internal/wire"
 )
 
-// This file notices a silence: 7 s or more in which shard 0 wrote no link, though it normally writes one every 5 s.
+// This file notices a silence: 7 s or more in which shard 0 wrote no link, though it normally writes one every 5 s. With a short
+// --ship-every, another copy watches for less, down to 3 s, and so a shorter silence counts.
 //
 // During a silence, another copy of the cluster can take over the store, and acknowledge an ingest that this cluster
 // began. If the store is then rolled back, that copy's links vanish, and the silence is the only sign that it may have
@@ -23,7 +24,7 @@ const SilenceMessage = "nothing was saved to the store for a while, so the uploa
 
 // noteSilence precedes the link that follows a head.
 func (s *Shipper) noteSilence(ctx context.Context, v view, head chain.Link) error {
-	silent := s.nowMs()-head.Header.GetTimeMs() >= watch.Milliseconds()
+	silent := s.nowMs()-head.Header.GetTimeMs() >= v.watch(watch).Milliseconds()
 	// A new epoch has spared all earlier uploads, and a new store has only a copy of the chain.
 	resumes := v.Phase() != chainstate.Arriving && v.IsSettled(v.GetEpoch().GetLink())
 	if !silent || !resumes || s.id != catalog.ClusterShard || v.level < wire.Level4 || v.HasHeardOfSilence(string(head.Name)) {

@@ -111,3 +111,18 @@ func TestOrphansGoThoughEveryLinkFollowsASilence(t *testing.T) {
 		})
 	}
 }
+
+// With links every second, an image watches for only 3 s, and so can win in a silence that is shorter than usual.
+func TestASilenceThatIsLongEnoughForAnImageSparesUploads(t *testing.T) {
+	options := lapsing(1)
+	options.Settings.ShipEveryMs = 1000
+	inCluster(t, options, func(c onebox.Table) {
+		upload := c.Upload(c.Do(c.BeginIngest()), 1)
+		time.Sleep(aWhile)
+		c.Store.Before(down)
+		time.Sleep(3 * time.Second)
+		c.Store.Before(nil)
+		time.Sleep(lapsingLease)
+		wantSpared(c, upload.Path)
+	})
+}

@@ -8,8 +8,10 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/chain"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/chainstate"
@@ -25,6 +27,8 @@ const (
 	leaseRest = 500 * time.Millisecond
 	// A look that did not renew the lease is repeated after at most this long.
 	lookAgainAfter = 4 * time.Second
+	// While a look hangs after one that nobody answered, other helpers are asked this often.
+	helpersRound = 750 * time.Millisecond
 )
 
 // A wrongStore is the finding of a look that was answered. Unlike a failure, it ends the lease at once.
@@ -203,13 +207,22 @@ func (r *renewer) look(ctx context.Context, v view, at chain.Folder, length time
 	if r.cfg.Lookout.Helpers != nil {
 		helpers = r.cfg.Lookout.Helpers()
 	}
+	hanging, ownEnded := context.WithCancel(ctx)
+	defer ownEnded()
+	own := func(ctx context.Context, look *tampv1.StoreLook) ([]string, error) {
+		defer ownEnded()
+		return r.listHere(ctx, look)
+	}
+	if r.unanswered && r.cfg.Lookout.Helpers != nil {
+		helpers = append(helpers, r.laterHelpers(hanging))
+	}
 	var (
 		mu      sync.Mutex
 		listed  []string
 		finding error
 		final   bool
 	)
-	err := Race(ctx, r.env, &tampv1.StoreLook{Store: v.store, Ranges: ranges}, r.listHere, helpers, min(requestPatience, length/6), func(paths []string, isOwn bool) bool {
+	err := Race(ctx, r.env, &tampv1.StoreLook{Store: v.store, Ranges: ranges}, own, helpers, min(requestPatience, length/6), func(paths []string, isOwn bool) bool {
 		judged := r.judge(ctx, v, at.LastLinkIn(paths), isOwn)
 		mu.Lock()
 		defer mu.Unlock()
@@ -223,6 +236,30 @@ func (r *renewer) look(ctx context.Context, v view, at chain.Folder, length time
 		return listed, finding
 	}
 	return nil, fmt.Errorf("%w: %w", errUnanswered, cmp.Or(err, errOtherStore))
+}
+
+// laterHelpers keeps asking new helpers for as long as the node's own listing hangs. A worker that has the store may have
+// been started since the look began.
+func (r *renewer) laterHelpers(hanging context.Context) Looker {
+	return func(ctx context.Context, look *tampv1.StoreLook) ([]string, error) {
+		for hanging.Err() == nil && ctx.Err() == nil {
+			round, end := context.WithTimeout(ctx, helpersRound)
+			helpers := r.cfg.Lookout.Helpers()
+			var first atomic.Pointer[[]string]
+			_ = chores.Each(r.env, len(helpers), len(helpers), func(i int) error {
+				if paths, err := helpers[i](round, look); err == nil {
+					first.CompareAndSwap(nil, &paths)
+					end()
+				}
+				return nil
+			})
+			<-round.Done()
+			if end(); first.Load() != nil {
+				return *first.Load(), nil
+			}
+		}
+		return nil, errUnanswered
+	}
 }
 
 // judge takes the last link of a listing that began after a view.

@@ -468,3 +468,27 @@ func TestAClusterThatNeverSavedALinkDoesNotServeBesideItsSuccessor(t *testing.T)
 		}
 	})
 }
+
+func TestAWorkerThatStartsWhileLooksHangBringsReadsBackAtOnce(t *testing.T) {
+	var first atomic.Pointer[onebox.Cluster]
+	var hangs atomic.Bool
+	silent := onebox.NewStore()
+	silent.Before(func(onebox.Request) error { return onebox.ErrSilent })
+	options := withAWorker(onebox.Options{StoreOf: func(uint64) *onebox.Store { return map[bool]*onebox.Store{true: silent}[hangs.Load()] }}, &first)
+	inCluster(t, options, func(c onebox.Table) {
+		hangs.Store(true)
+		for round := range 4 {
+			time.Sleep(2*storeLease + time.Duration(round)*4*time.Second)
+			if lists(c) {
+				c.T.Fatal("the lease has not ended")
+			}
+			first.Store(c.Cluster)
+			if time.Sleep(3500 * time.Millisecond); !lists(c) {
+				c.T.Errorf("round %d: the table is not listed", round)
+			}
+			first.Store(nil)
+		}
+		hangs.Store(false)
+		time.Sleep(storeLease)
+	})
+}

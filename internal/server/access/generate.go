@@ -106,6 +106,13 @@ func (f Folder) issue(dir string, server *x509.Certificate) error {
 	if err != nil {
 		return err
 	}
+	if time.Now().After(ca.Leaf.NotAfter) {
+		return fmt.Errorf(`%s expired on %s, so no client would accept what it signs: see "Replacing keys" in the guide to security`, f.CA(), ca.Leaf.NotAfter.Format(time.DateOnly))
+	}
+	// A node warns of its own certificate's end, and does not have the authority's.
+	if server.NotAfter.After(ca.Leaf.NotAfter) {
+		server.NotAfter = ca.Leaf.NotAfter
+	}
 	certFile, keyFile := filepath.Join(dir, CertFile), filepath.Join(dir, KeyFile)
 	if old, err := tls.LoadX509KeyPair(certFile, keyFile); err == nil && old.Leaf.CheckSignatureFrom(ca.Leaf) != nil {
 		return fmt.Errorf("%s is from another authority, and was left alone; to replace it, move it and %s away", certFile, KeyFile)

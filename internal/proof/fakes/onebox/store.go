@@ -19,6 +19,9 @@ import (
 // ErrDown is what a hook returns for a store that is down.
 var ErrDown = errors.New("the store is down")
 
+// ErrSilent, as the error of a hook before a request, comes only once the caller gives up, or after a minute.
+var ErrSilent = errors.New("the store does not answer")
+
 // A Disk is the objects of a store.
 type Disk map[string][]byte
 
@@ -112,6 +115,12 @@ func (s *Store) request(ctx context.Context, r Request, do func(Disk) error) (er
 	s.Edit(func(Disk) { before, after, s.requests = s.before, s.after, append(s.requests, r) })
 	if err = ctx.Err(); err == nil && before != nil {
 		err = before(r)
+	}
+	if errors.Is(err, ErrSilent) {
+		select {
+		case <-ctx.Done():
+		case <-time.After(time.Minute):
+		}
 	}
 	if err == nil {
 		s.Edit(func(d Disk) { err = do(d) })
