@@ -36,6 +36,10 @@ func (w *world) loseStore(age time.Duration) func() {
 			older[c.path] = c.deleted == nil
 		case c.deleted == nil && !older[c.path]:
 			s.loss.hidden[c.path] = true
+			// A deposed leader of the same history cannot see this claim, and may settle one more link.
+			if l := w.links[c.path]; l != nil && l == w.claimOf(l) {
+				l.inLoss = true
+			}
 		case c.deleted != nil && older[c.path]:
 			s.loss.revived[c.path] = c.deleted
 		}
