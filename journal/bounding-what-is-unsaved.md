@@ -9,7 +9,7 @@ A commit is acknowledged from the disks, and reaches the store some seconds late
 | Apply the commit, and withhold its answer | Not built. A listing, a producer's offset or the verdict of a duplicate would tell the writer that the commit is safe. |
 | **Hold the commit before the log, and refuse new ingests with the reason** | Chosen. No stored format changes, so it needs no level. |
 
-**The length** is two store leases, and at least twice `--ship-every`. An outage of the store for all ends the lease first, so the bound adds no wait to that. A slow store that takes under a minute for a link never meets it.
+**The length** is two store leases, and at least twice `--ship-every` and 20 s. Without that floor, a lease of 3 s made writers wait within the 10 s that a change is allowed to take. An outage of the store for all ends the lease first, so the bound adds no wait to that. A slow store that takes under a minute for a link never meets it.
 
 **The age** comes from the outbox, which every replica keeps, so a new leader knows it. A restart replays the log in a moment, and so would make every change look new. Each change is therefore also dated by the catalog's age, which is in the log. A snapshot has that date only if it has the unsaved entries too, which is up to 256 KiB of them. A replica that starts from any other counts its unsaved changes as overdue until the next link. That costs a new leader one round trip to the store, or 7 s after a power cut of all.
 

@@ -12,6 +12,9 @@ import (
 // The record of an ingest takes at most this much more than its result does.
 const ingestRecordOverhead = 160
 
+// A change may take this long to reach a sound store, as after a cold start. So a shorter store lease does not shorten the bound.
+const promisedSave = 10 * time.Second
+
 // Unsaved measures what a salvage would have to know: the bytes of the records of ingests, and the number of other changes.
 type Unsaved struct{ IngestBytes, Changes int }
 
@@ -45,7 +48,7 @@ func (rd *Reader) UnsavedBound() time.Duration {
 	if lease == 0 {
 		return 0
 	}
-	return 2 * max(lease, time.Duration(rd.Settings().GetShipEveryMs())*time.Millisecond)
+	return 2 * max(lease, promisedSave, time.Duration(rd.Settings().GetShipEveryMs())*time.Millisecond)
 }
 
 // UnsavedByIngest returns the most that the commit of a packed result adds.
