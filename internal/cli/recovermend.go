@@ -144,6 +144,8 @@ func stepsLeft(plan *recoverplan.Plan, status *tampv1.ClusterStatus) *section {
 	recovered := plan.Kind != recoverplan.None && plan.Kind != recoverplan.Move
 	if recovered {
 		s.add(`Have each writer replay from its last committed sequence, which "tamp table show TABLE --producer NAME" gives.`)
+		s.add(`A writer that commits a log's offsets is refused until it reads its log again. Once all have caught up, run "tamp table trust-offsets --all". ` +
+			`One that is too old to say where it began to read is refused until that command: see docs/logs.md.`)
 		s.add("Repeat the changes that were lost, such as drops, imports, deletions of rows and settings.")
 	}
 	for _, member := range status.GetMembers() {

@@ -24,13 +24,15 @@ const (
 // Which of a shard's tables may lack records from before a writer's safe point. See the catalog's safepoints.go.
 type OffsetDoubts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The shard has had a takeover, so any table may, except those in dropped.
+	// The shard has had a takeover or an override, so any table may, except those in dropped.
 	Recovered bool `protobuf:"varint,1,opt,name=recovered,proto3" json:"recovered,omitempty"`
-	// Sorted hashes of the names of the tables that were dropped since that takeover.
+	// Sorted hashes of the names of the tables that were written to and then dropped since that.
 	Dropped []uint64 `protobuf:"fixed64,2,rep,packed,name=dropped,proto3" json:"dropped,omitempty"`
-	// The tables that are restored copies, by rising id.
-	Restored      []uint64         `protobuf:"varint,3,rep,packed,name=restored,proto3" json:"restored,omitempty"`
-	Consents      []*OffsetConsent `protobuf:"bytes,4,rep,name=consents,proto3" json:"consents,omitempty"`
+	// By rising id.
+	Copies   []*DoubtedCopy   `protobuf:"bytes,3,rep,name=copies,proto3" json:"copies,omitempty"`
+	Consents []*OffsetConsent `protobuf:"bytes,4,rep,name=consents,proto3" json:"consents,omitempty"`
+	// How many consents have been given, including those that a wider one has replaced.
+	ConsentsGiven uint64 `protobuf:"varint,5,opt,name=consents_given,json=consentsGiven,proto3" json:"consents_given,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -79,9 +81,9 @@ func (x *OffsetDoubts) GetDropped() []uint64 {
 	return nil
 }
 
-func (x *OffsetDoubts) GetRestored() []uint64 {
+func (x *OffsetDoubts) GetCopies() []*DoubtedCopy {
 	if x != nil {
-		return x.Restored
+		return x.Copies
 	}
 	return nil
 }
@@ -93,21 +95,82 @@ func (x *OffsetDoubts) GetConsents() []*OffsetConsent {
 	return nil
 }
 
+func (x *OffsetDoubts) GetConsentsGiven() uint64 {
+	if x != nil {
+		return x.ConsentsGiven
+	}
+	return 0
+}
+
+// A table that has another's past state, by a restore or by the import of borrowed files.
+type DoubtedCopy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
+	// Only consents with higher numbers cover it.
+	AfterConsent  uint64 `protobuf:"varint,2,opt,name=after_consent,json=afterConsent,proto3" json:"after_consent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DoubtedCopy) Reset() {
+	*x = DoubtedCopy{}
+	mi := &file_internal_wire_safepoints_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DoubtedCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DoubtedCopy) ProtoMessage() {}
+
+func (x *DoubtedCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_safepoints_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DoubtedCopy.ProtoReflect.Descriptor instead.
+func (*DoubtedCopy) Descriptor() ([]byte, []int) {
+	return file_internal_wire_safepoints_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *DoubtedCopy) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *DoubtedCopy) GetAfterConsent() uint64 {
+	if x != nil {
+		return x.AfterConsent
+	}
+	return 0
+}
+
 // An operator's word that some writers may go on.
 type OffsetConsent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty means all.
 	Producer string `protobuf:"bytes,1,opt,name=producer,proto3" json:"producer,omitempty"`
 	Prefix   string `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	// It does not cover a restored copy with a higher id than this, which was made later.
-	LastTable     uint64 `protobuf:"varint,3,opt,name=last_table,json=lastTable,proto3" json:"last_table,omitempty"`
+	// From 1.
+	Number        uint64 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OffsetConsent) Reset() {
 	*x = OffsetConsent{}
-	mi := &file_internal_wire_safepoints_proto_msgTypes[1]
+	mi := &file_internal_wire_safepoints_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -119,7 +182,7 @@ func (x *OffsetConsent) String() string {
 func (*OffsetConsent) ProtoMessage() {}
 
 func (x *OffsetConsent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_safepoints_proto_msgTypes[1]
+	mi := &file_internal_wire_safepoints_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -132,7 +195,7 @@ func (x *OffsetConsent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OffsetConsent.ProtoReflect.Descriptor instead.
 func (*OffsetConsent) Descriptor() ([]byte, []int) {
-	return file_internal_wire_safepoints_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_safepoints_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *OffsetConsent) GetProducer() string {
@@ -149,9 +212,9 @@ func (x *OffsetConsent) GetPrefix() string {
 	return ""
 }
 
-func (x *OffsetConsent) GetLastTable() uint64 {
+func (x *OffsetConsent) GetNumber() uint64 {
 	if x != nil {
-		return x.LastTable
+		return x.Number
 	}
 	return 0
 }
@@ -168,7 +231,7 @@ type TrustOffsets struct {
 
 func (x *TrustOffsets) Reset() {
 	*x = TrustOffsets{}
-	mi := &file_internal_wire_safepoints_proto_msgTypes[2]
+	mi := &file_internal_wire_safepoints_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -180,7 +243,7 @@ func (x *TrustOffsets) String() string {
 func (*TrustOffsets) ProtoMessage() {}
 
 func (x *TrustOffsets) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_safepoints_proto_msgTypes[2]
+	mi := &file_internal_wire_safepoints_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -193,7 +256,7 @@ func (x *TrustOffsets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustOffsets.ProtoReflect.Descriptor instead.
 func (*TrustOffsets) Descriptor() ([]byte, []int) {
-	return file_internal_wire_safepoints_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_safepoints_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TrustOffsets) GetShard() uint32 {
@@ -221,17 +284,20 @@ var File_internal_wire_safepoints_proto protoreflect.FileDescriptor
 
 const file_internal_wire_safepoints_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/wire/safepoints.proto\x12\ttamp.wire\"\x98\x01\n" +
+	"\x1einternal/wire/safepoints.proto\x12\ttamp.wire\"\xd3\x01\n" +
 	"\fOffsetDoubts\x12\x1c\n" +
 	"\trecovered\x18\x01 \x01(\bR\trecovered\x12\x18\n" +
-	"\adropped\x18\x02 \x03(\x06R\adropped\x12\x1a\n" +
-	"\brestored\x18\x03 \x03(\x04R\brestored\x124\n" +
-	"\bconsents\x18\x04 \x03(\v2\x18.tamp.wire.OffsetConsentR\bconsents\"b\n" +
+	"\adropped\x18\x02 \x03(\x06R\adropped\x12.\n" +
+	"\x06copies\x18\x03 \x03(\v2\x16.tamp.wire.DoubtedCopyR\x06copies\x124\n" +
+	"\bconsents\x18\x04 \x03(\v2\x18.tamp.wire.OffsetConsentR\bconsents\x12%\n" +
+	"\x0econsents_given\x18\x05 \x01(\x04R\rconsentsGiven\"H\n" +
+	"\vDoubtedCopy\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\x04R\x05table\x12#\n" +
+	"\rafter_consent\x18\x02 \x01(\x04R\fafterConsent\"[\n" +
 	"\rOffsetConsent\x12\x1a\n" +
 	"\bproducer\x18\x01 \x01(\tR\bproducer\x12\x16\n" +
-	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x1d\n" +
-	"\n" +
-	"last_table\x18\x03 \x01(\x04R\tlastTable\"X\n" +
+	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\"X\n" +
 	"\fTrustOffsets\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bproducer\x18\x02 \x01(\tR\bproducer\x12\x16\n" +
@@ -249,19 +315,21 @@ func file_internal_wire_safepoints_proto_rawDescGZIP() []byte {
 	return file_internal_wire_safepoints_proto_rawDescData
 }
 
-var file_internal_wire_safepoints_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_wire_safepoints_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_wire_safepoints_proto_goTypes = []any{
 	(*OffsetDoubts)(nil),  // 0: tamp.wire.OffsetDoubts
-	(*OffsetConsent)(nil), // 1: tamp.wire.OffsetConsent
-	(*TrustOffsets)(nil),  // 2: tamp.wire.TrustOffsets
+	(*DoubtedCopy)(nil),   // 1: tamp.wire.DoubtedCopy
+	(*OffsetConsent)(nil), // 2: tamp.wire.OffsetConsent
+	(*TrustOffsets)(nil),  // 3: tamp.wire.TrustOffsets
 }
 var file_internal_wire_safepoints_proto_depIdxs = []int32{
-	1, // 0: tamp.wire.OffsetDoubts.consents:type_name -> tamp.wire.OffsetConsent
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	1, // 0: tamp.wire.OffsetDoubts.copies:type_name -> tamp.wire.DoubtedCopy
+	2, // 1: tamp.wire.OffsetDoubts.consents:type_name -> tamp.wire.OffsetConsent
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_safepoints_proto_init() }
@@ -275,7 +343,7 @@ func file_internal_wire_safepoints_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_safepoints_proto_rawDesc), len(file_internal_wire_safepoints_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

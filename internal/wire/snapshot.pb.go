@@ -448,6 +448,8 @@ type TableHeader struct {
 	WasHandedOver    bool `protobuf:"varint,461,opt,name=was_handed_over,json=wasHandedOver,proto3" json:"was_handed_over,omitempty"`
 	// From level 5.
 	GuardedVersion uint64 `protobuf:"varint,750,opt,name=guarded_version,json=guardedVersion,proto3" json:"guarded_version,omitempty"`
+	// From level 6: see the field of table.State.
+	ReadAgainIn uint32 `protobuf:"fixed32,782,opt,name=read_again_in,json=readAgainIn,proto3" json:"read_again_in,omitempty"`
 	// From level 5: the shard's last counter when the table last stopped taking packed files, or 0.
 	PacksEndedAt uint64 `protobuf:"varint,900,opt,name=packs_ended_at,json=packsEndedAt,proto3" json:"packs_ended_at,omitempty"`
 	// From level 5: see the field of table.State.
@@ -689,6 +691,13 @@ func (x *TableHeader) GetWasHandedOver() bool {
 func (x *TableHeader) GetGuardedVersion() uint64 {
 	if x != nil {
 		return x.GuardedVersion
+	}
+	return 0
+}
+
+func (x *TableHeader) GetReadAgainIn() uint32 {
+	if x != nil {
+		return x.ReadAgainIn
 	}
 	return 0
 }
@@ -1239,7 +1248,7 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\rretired_files\x18\x02 \x01(\x04R\fretiredFiles\x12%\n" +
 	"\x0eexpired_leases\x18\x03 \x01(\x04R\rexpiredLeases\x12%\n" +
 	"\x0eingested_bytes\x18\x04 \x01(\x04R\ringestedBytes\x12!\n" +
-	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\xc1\x0e\n" +
+	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\xe6\x0e\n" +
 	"\vTableHeader\x12&\n" +
 	"\x0eingested_bytes\x18\x96\x01 \x01(\x04R\ringestedBytes\x12\x1e\n" +
 	"\n" +
@@ -1268,7 +1277,8 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\x0eimported_under\x18\xbc\x05 \x01(\tR\rimportedUnder\x12,\n" +
 	"\x11changed_elsewhere\x18\xcc\x03 \x01(\bR\x10changedElsewhere\x12'\n" +
 	"\x0fwas_handed_over\x18\xcd\x03 \x01(\bR\rwasHandedOver\x12(\n" +
-	"\x0fguarded_version\x18\xee\x05 \x01(\x04R\x0eguardedVersion\x12%\n" +
+	"\x0fguarded_version\x18\xee\x05 \x01(\x04R\x0eguardedVersion\x12#\n" +
+	"\rread_again_in\x18\x8e\x06 \x01(\aR\vreadAgainIn\x12%\n" +
 	"\x0epacks_ended_at\x18\x84\a \x01(\x04R\fpacksEndedAt\x12-\n" +
 	"\x12add_columns_before\x18\x9e\x05 \x01(\x04R\x10addColumnsBefore\x12\x12\n" +
 	"\x04kept\x182 \x01(\x04R\x04kept\x12#\n" +

@@ -443,6 +443,14 @@ func (m *TableHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.ReadAgainIn != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.ReadAgainIn))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0xf5
+	}
 	if m.GuardedVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GuardedVersion))
 		i--
@@ -1591,6 +1599,9 @@ func (m *TableHeader) SizeVT() (n int) {
 	}
 	if m.GuardedVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.GuardedVersion))
+	}
+	if m.ReadAgainIn != 0 {
+		n += 6
 	}
 	if m.PacksEndedAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PacksEndedAt))
@@ -3982,6 +3993,16 @@ func (m *TableHeader) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 782:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadAgainIn", wireType)
+			}
+			m.ReadAgainIn = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReadAgainIn = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		case 900:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PacksEndedAt", wireType)

@@ -12,6 +12,10 @@
 | Once the offset passes the highest that was refused | Not built. It needs state for each producer, and a replica that lags behind the safe point still ends it too early. It also never ends for tables that do not exist yet. |
 | When an operator says so | Chosen. It needs one small record for each shard, and nothing for each table or producer. |
 
-**Tests.** `TestAfterATakeoverAWriterMustReadFromTheStoredOffset` and the two after it; `offsets.txtar`; `test_a_restored_table_has_its_writer_read_again`; `TestARestoredTenantGetsItsSamplesBackAndADroppedOneDoesNot`.
+A model then found four more ways back that the first fix did not know: an override with no store, the import of a backup's export, a restore just before the rise to level 6, and the repeat of a lost drop.
+The first fix had exempted every name that was dropped since the recovery. But the recovery may have lost a later table of that name. So a name is now exempt only if its table took a commit between the recovery and the drop.
+An idle tenant that is dropped before the operator's consent therefore gets its old records back with its next one. That is the lesser harm, since a second drop mends it.
+
+**Tests.** `TestEveryOtherWayBackPutsOffsetsInDoubt`; `TestAfterATakeoverAWriterMustReadFromTheStoredOffset` and the two after it; `offsets.txtar`; `test_a_restored_table_has_its_writer_read_again`; `TestARestoredTenantGetsItsSamplesBackAndADroppedOneDoesNot`.
 
 **Cost.** After a recovery or a restore, a writer that gives no `read_from` is refused until `tamp table trust-offsets`. Until that command, a restart or a new tenant can make a writer read its log again. A shard remembers 4,096 names that were dropped since its recovery, and a later table of any other name is in doubt.

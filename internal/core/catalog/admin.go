@@ -86,7 +86,9 @@ func (ap *applier) createTable(spec *tampv1.TableSpec, importName string) *wire.
 		}
 		ap.tables.name(t)
 		ap.tables.noteCopy(t)
-		ap.history.doubtOffsetsOfCopy(t)
+		if rules.RestoredFrom(spec.GetRestoring()) != 0 {
+			ap.history.doubtOffsetsOf(t)
+		}
 	}
 	return &wire.Outcome{Table: t.Info()}
 }
@@ -178,6 +180,7 @@ func (ap *applier) reincarnate(req *wire.Reincarnate) *wire.Outcome {
 		ap.closeLease(l, lateVerdict)
 	}
 	ap.closeAllBlocks()
+	ap.history.doubtAllOffsets()
 	ap.leases.cacheVersion++
 	ap.leaveIncarnation()
 	ap.incarnations = append(slices.Clip(ap.incarnations), req.GetIncarnation())

@@ -78,6 +78,7 @@ func (ap *applier) setCluster(next cluster.Record) *wire.Outcome {
 		ap.leaveStore(old)
 	}
 	ap.tables.noteEarlierCopies(oldLevel)
+	ap.doubtRecentOffsets(oldLevel)
 	ap.history.followStoreLease(oldSettings)
 	return &wire.Outcome{Cluster: ap.Cluster()}
 }

@@ -251,6 +251,10 @@ func (ap *applier) importRuns(req *tampv1.ImportRequest) *wire.Outcome {
 		ap.tableChanged(t)
 	}
 	raised := ap.raiseSequences(t, req.GetSequences())
+	// Only a table that was handed over is sure to have all that its writers wrote. A backup's files are only lent.
+	if rules.Borrows(req) && (len(fresh) > 0 || raised || t.state.LastPosition == 0) {
+		ap.history.doubtOffsetsOf(t)
+	}
 	if !t.state.Importing && ap.Level() >= wire.Level4 {
 		t.state.ImportBegan = t.state.LastPosition
 	}

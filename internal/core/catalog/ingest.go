@@ -79,6 +79,9 @@ func (ap *applier) commitIngest(l *lease, req *wire.Result, from Origin, origina
 	ap.history.noteIngest(l.counter)
 	ap.history.rememberIngest(t, req, from, original)
 	ap.advanceProducer(t, req)
+	if original == nil {
+		ap.history.noteReadAgain(t, req)
+	}
 	ap.dropReplaced(t, req, from)
 	ap.addRuns(t, ap.runsWithOffsets(req), from)
 	ap.countPacked(l, req, from)

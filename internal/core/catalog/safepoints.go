@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -18,9 +19,10 @@ import (
 // and that a recovery takes a table back to offset 100. The writer would commit from 100 to 6000 with only the records
 // from 5000 on, and the table would then skip the others in every replay.
 //
-// So after a takeover, and in a restored copy, the offsets are in doubt: a commit must say where its writer began to read,
-// and that may not be past the stored offset. A takeover puts future tables in doubt too, since it may have lost a whole
-// table. The exception is a name that has since been dropped, whose earlier rows nobody wants back.
+// So after a takeover or an override, and in a copy of a past state, the offsets are in doubt: a commit must say where its writer
+// began to read, and that may not be past the stored offset. A recovery puts future tables in doubt too, since it may have lost a
+// whole table. The exception is a name whose table has since been written to and then dropped: nobody wants those rows back.
+// A drop alone is not enough, since it may repeat one that was lost, together with a later table of the same name.
 //
 // Only an operator ends the doubt. A sound commit cannot: if one goes from 100 to 200 and its writer is then killed,
 // the next writer starts at 5000 again. The shard never learns the safe point, so it cannot tell when a table has passed it.
@@ -66,31 +68,70 @@ func (hist *shardHistory) offsetInDoubt(t *Table, producer string) bool {
 	if doubts == nil {
 		return false
 	}
-	name, id := t.state.Spec.GetName(), uint64(t.state.TableID)
-	_, restored := slices.BinarySearch(doubts.Restored, id)
-	_, dropped := slices.BinarySearch(doubts.Dropped, xxhash.Sum64String(name))
-	return (restored || doubts.Recovered && !dropped) && !slices.ContainsFunc(doubts.Consents, func(c *wire.OffsetConsent) bool {
-		return covers(c, producer, name) && (!restored || id <= c.LastTable)
-	})
+	name, after := t.state.Spec.GetName(), uint64(0)
+	if at, isCopy := findDoubted(doubts, t); isCopy {
+		after = doubts.Copies[at].AfterConsent
+	} else if _, dropped := slices.BinarySearch(doubts.Dropped, xxhash.Sum64String(name)); dropped || !doubts.Recovered {
+		return false
+	}
+	return !slices.ContainsFunc(doubts.Consents, func(c *wire.OffsetConsent) bool { return c.Number > after && covers(c, producer, name) })
+}
+
+func findDoubted(doubts *wire.OffsetDoubts, t *Table) (at int, found bool) {
+	return slices.BinarySearchFunc(doubts.GetCopies(), uint64(t.state.TableID), func(c *wire.DoubtedCopy, id uint64) int { return cmp.Compare(c.Table, id) })
+}
+
+// noteReadAgain follows the commit of a result with a producer.
+func (hist *shardHistory) noteReadAgain(t *Table, req *wire.Result) {
+	if req.FromOffset() != nil && offsetDoubts.get(hist.parts).GetRecovered() {
+		t.state.ReadAgainIn = hist.Incarnation()
+	}
 }
 
 func covers(c *wire.OffsetConsent, producer, name string) bool {
 	return (c.Producer == "" || c.Producer == producer) && strings.HasPrefix(name, c.Prefix)
 }
 
-// doubtAllOffsets is part of a takeover. Earlier consents were given for another history.
+// doubtAllOffsets is part of a takeover or an override. Earlier consents were given for another history.
 func (hist *shardHistory) doubtAllOffsets() {
 	if hist.Level() >= wire.Level6 {
 		offsetDoubts.set(hist.parts, &wire.OffsetDoubts{Recovered: true})
 	}
 }
 
-// doubtOffsetsOfCopy follows the creation of a table, which has the highest id yet.
-func (hist *shardHistory) doubtOffsetsOfCopy(t *Table) {
-	if hist.Level() >= wire.Level6 && rules.RestoredFrom(t.state.Spec.GetRestoring()) != 0 {
-		next := table.CloneMessage(offsetDoubts.get(hist.parts))
-		next.Restored = append(next.Restored, uint64(t.state.TableID))
-		offsetDoubts.set(hist.parts, next)
+// doubtOffsetsOf is for a table that is being given another's past state.
+func (hist *shardHistory) doubtOffsetsOf(t *Table) {
+	if hist.Level() < wire.Level6 {
+		return
+	}
+	next := changedDoubts(offsetDoubts.get(hist.parts))
+	at, had := findDoubted(next, t)
+	next.Copies = slices.Replace(next.Copies, at, at+int(table.FlagBits(had)), &wire.DoubtedCopy{Table: uint64(t.state.TableID), AfterConsent: next.ConsentsGiven})
+	offsetDoubts.set(hist.parts, next)
+}
+
+// doubtRecentOffsets follows a change of the level. Below level 6 nothing was put in doubt, and writers may have yet to start again
+// after a recovery of the last day, or in a restored copy that has not been resumed.
+func (ap *applier) doubtRecentOffsets(oldLevel uint32) {
+	if oldLevel >= wire.Level6 || ap.Level() < wire.Level6 {
+		return
+	}
+	if ap.history.Recovery().GetLastTakeover() != nil {
+		ap.history.doubtAllOffsets()
+		return
+	}
+	for _, listed := range copies.get(ap.parts).GetAll() {
+		if t := ap.tables.peek(TableID(listed.GetShown().GetId())); t != nil && !t.state.Dropped && t.state.MergingPaused && listed.GetShown().GetSource() != 0 {
+			ap.history.doubtOffsetsOf(t)
+		}
+	}
+}
+
+// changedDoubts returns a copy whose lists may be changed, though not their messages.
+func changedDoubts(d *wire.OffsetDoubts) *wire.OffsetDoubts {
+	return &wire.OffsetDoubts{
+		Recovered: d.GetRecovered(), ConsentsGiven: d.GetConsentsGiven(),
+		Dropped: slices.Clone(d.GetDropped()), Copies: slices.Clone(d.GetCopies()), Consents: slices.Clone(d.GetConsents()),
 	}
 }
 
@@ -101,15 +142,15 @@ func (hist *shardHistory) endDoubtsOfDropped(t *Table) {
 		return
 	}
 	hash := xxhash.Sum64String(t.state.Spec.GetName())
-	copyAt, restored := slices.BinarySearch(doubts.Restored, uint64(t.state.TableID))
+	copyAt, restored := findDoubted(doubts, t)
 	nameAt, known := slices.BinarySearch(doubts.Dropped, hash)
-	remember := doubts.Recovered && !known && len(doubts.Dropped) < maxDroppedNames
+	remember := doubts.Recovered && t.state.ReadAgainIn == hist.Incarnation() && !known && len(doubts.Dropped) < maxDroppedNames
 	if !restored && !remember {
 		return
 	}
-	next := table.CloneMessage(doubts)
+	next := changedDoubts(doubts)
 	if restored {
-		next.Restored = slices.Delete(next.Restored, copyAt, copyAt+1)
+		next.Copies = slices.Delete(next.Copies, copyAt, copyAt+1)
 	}
 	if remember {
 		next.Dropped = slices.Insert(next.Dropped, nameAt, hash)
@@ -118,7 +159,7 @@ func (hist *shardHistory) endDoubtsOfDropped(t *Table) {
 }
 
 func (hist *shardHistory) setOffsetDoubts(doubts *wire.OffsetDoubts) {
-	if !doubts.Recovered && len(doubts.Restored) == 0 {
+	if !doubts.Recovered && len(doubts.Copies) == 0 {
 		doubts = nil
 	}
 	offsetDoubts.set(hist.parts, doubts)
@@ -129,8 +170,9 @@ func (ap *applier) trustOffsets(req *wire.TrustOffsets) *wire.Outcome {
 		offsetDoubts.set(ap.parts, nil)
 		return &wire.Outcome{}
 	}
-	next := table.CloneMessage(offsetDoubts.get(ap.parts))
-	consent := &wire.OffsetConsent{Producer: req.GetProducer(), Prefix: req.GetPrefix(), LastTable: uint64(ap.tableID(ap.lastTable))}
+	next := changedDoubts(offsetDoubts.get(ap.parts))
+	next.ConsentsGiven++
+	consent := &wire.OffsetConsent{Producer: req.GetProducer(), Prefix: req.GetPrefix(), Number: next.ConsentsGiven}
 	next.Consents = slices.DeleteFunc(next.Consents, func(old *wire.OffsetConsent) bool { return covers(consent, old.Producer, old.Prefix) })
 	if len(next.Consents) >= maxConsents {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT,

@@ -61,7 +61,7 @@ func TestAfterATakeoverAWriterMustReadFromTheStoredOffset(t *testing.T) {
 	c.wantVerdict(t, "an older client, with consent", c.stretch(6000, 8000, 1), committedKind)
 }
 
-func TestATableThatATakeoverMayHaveLostIsInDoubtUnlessItWasDroppedSince(t *testing.T) {
+func TestATableThatATakeoverMayHaveLostIsInDoubtUnlessItWasWrittenAndDroppedSince(t *testing.T) {
 	c := newBackedUp()
 	c.dropT()
 	c.takeOverAndServe(2)
@@ -69,7 +69,11 @@ func TestATableThatATakeoverMayHaveLostIsInDoubtUnlessItWasDroppedSince(t *testi
 	c.wantVerdict(t, "the first commit to a table that may have been lost", c.readFrom(5000, 0, 6000), conflictKind)
 	c.dropT()
 	c.createT("")
-	c.wantVerdict(t, "the first to one that was dropped", c.readFrom(5000, 0, 6000), committedKind)
+	c.wantVerdict(t, "the first after what may be the repeat of a lost drop", c.readFrom(5000, 0, 6000), conflictKind)
+	c.wantVerdict(t, "one that has read again", c.readFrom(0, 0, 5000), committedKind)
+	c.dropT()
+	c.createT("")
+	c.wantVerdict(t, "the first after the drop of that", c.readFrom(5000, 0, 6000), committedKind)
 }
 
 func TestAConsentDoesNotCoverALaterRestore(t *testing.T) {
@@ -81,4 +85,46 @@ func TestAConsentDoesNotCoverALaterRestore(t *testing.T) {
 	c.wantVerdict(t, "a commit to the copy", c.readFrom(5000, 0, 6000), conflictKind)
 	c.trust("p", "")
 	c.wantVerdict(t, "after another consent", c.readFrom(5000, 0, 6000), committedKind)
+}
+
+func TestEveryOtherWayBackPutsOffsetsInDoubt(t *testing.T) {
+	importAs := func(borrowed bool) func(*backedUp) {
+		return func(c *backedUp) {
+			req := &tampv1.ImportRequest{Table: "t", Id: uint64(c.Reader().Table("t").ID()), Borrowed: &borrowed, Sequences: []*tampv1.Sequence{{Producer: "other", Last: 2}}}
+			c.do(&wire.Command{Op: &wire.Command_Import{Import: req}})
+		}
+	}
+	upgradeAfter := func(before func(*backedUp)) func(*backedUp) {
+		return func(c *backedUp) {
+			c.state.cluster.Level = wire.Level5
+			before(c)
+			record := c.Reader().Cluster()
+			record.Level, record.Version = wire.Level6, record.Version+1
+			c.do(&wire.Command{Op: &wire.Command_CopyCluster{CopyCluster: record}})
+		}
+	}
+	for name, tt := range map[string]struct {
+		way  func(*backedUp)
+		want tampv1.VerdictKind
+	}{
+		"an override with no takeover": {func(c *backedUp) {
+			c.do(&wire.Command{Op: &wire.Command_Reincarnate{Reincarnate: &wire.Reincarnate{Incarnation: 7}}})
+			c.applier.enterPhase(chainstate.Open)
+		}, conflictKind},
+		"the import of a backup":                  {importAs(true), conflictKind},
+		"the import of a table that was given up": {importAs(false), committedKind},
+		"an upgrade just after a restore": {upgradeAfter(func(c *backedUp) {
+			c.dropT()
+			c.createT("restore 20260102T030405Z 64")
+			applyLines(t, c.Catalog, `alter_table {table: "t" merging_paused: true}`)
+		}), conflictKind},
+		"an upgrade just after a recovery": {upgradeAfter(func(c *backedUp) {
+			c.state.history.changeRecovery(func(r *wire.Recovery) { r.LastTakeover = &wire.KeptTakeover{} })
+		}), conflictKind},
+		"any other upgrade": {upgradeAfter(func(*backedUp) {}), committedKind},
+	} {
+		c := newBackedUp()
+		tt.way(c)
+		c.wantVerdict(t, "after "+name+", a commit from a safe point", c.readFrom(5000, 0, 6000), tt.want)
+	}
 }

@@ -124,7 +124,7 @@ func (ap *applier) takeOver(id uint64, req *wire.Takeover) *wire.Outcome {
 	ap.history.awaitPredecessor(req.GetRecord().GetSettings(), restoring)
 	ap.beginEpoch(id)
 	ap.tagsAtRecovery()
-	ap.history.doubtAllOffsets()
+	ap.history.doubtAllOffsets() // The level may have risen since reincarnate.
 	ap.history.dropPieces()
 	migrating := ap.history.Inheritance() != nil // An earlier release's records in the store have yet to be read.
 	recovery.set(ap.parts, &wire.Recovery{

@@ -63,6 +63,8 @@ type State struct {
 	UnretainedWindowSeconds uint64
 	// The version of the last change that makes earlier reads stale. See catalog/guarded.go.
 	GuardedVersion runstore.Version
+	// The incarnation in which it last took a commit with offsets while those were in doubt. See catalog/safepoints.go.
+	ReadAgainIn uint32
 	// The shard's last counter when the table was last changed while it took packed files. See PacksThrough.
 	PacksEndedAt uint64
 	// In a published table, files whose tokens have lower counters than this may lack a column. See catalog/addedcolumns.go.

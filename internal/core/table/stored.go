@@ -19,6 +19,7 @@ func (t *State) Header() *wire.TableHeader {
 		Collected: t.Garbage.Collected(), Held: t.Garbage.SavedHeld(), Condemned: t.Condemned,
 		ChangedElsewhere: t.ChangedElsewhere, WasHandedOver: t.WasHandedOver, GuardedVersion: uint64(t.GuardedVersion),
 		ImportedRuns: t.ImportedRuns, Importing: t.Importing, ImportName: t.ImportName, Borrowed: t.Borrowed, BorrowingKnown: t.BorrowingKnown, Released: t.UnneededLog.Collected(),
+		ReadAgainIn:   t.ReadAgainIn,
 		ImportedUnder: t.ImportedUnder, PacksEndedAt: t.PacksEndedAt, AddColumnsBefore: t.AddColumnsBefore,
 		Kept: t.Kept.Lingering.Len(), KeptRecently: t.Kept.Recent.Len(),
 		Retention: t.Retention, Joining: t.Joining, DownsamplingLeft: t.DownsamplingLeft, Forced: t.ForcedMerges, RecentAlters: t.RecentAlters,
@@ -87,7 +88,7 @@ func (t *State) Load(h *wire.TableHeader, of ShardContext) {
 	t.ImportedUnder, t.PacksEndedAt, t.AddColumnsBefore = h.GetImportedUnder(), h.GetPacksEndedAt(), h.GetAddColumnsBefore()
 	t.BorrowingKnown, t.ChangedElsewhere, t.WasHandedOver = h.GetBorrowingKnown(), h.GetChangedElsewhere(), h.GetWasHandedOver()
 	t.ImportBegan, t.UnretainedWindowSeconds = runstore.Position(h.GetImportBegan()), h.GetWindowSeconds()
-	t.GuardedVersion = runstore.Version(h.GetGuardedVersion())
+	t.GuardedVersion, t.ReadAgainIn = runstore.Version(h.GetGuardedVersion()), h.GetReadAgainIn()
 }
 
 func (t *State) Queues() [4]*queue.Queue {
