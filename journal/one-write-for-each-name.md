@@ -90,7 +90,7 @@ pyarrow 25 seemed not to repeat a write, even on a connection that it had used b
 - The first writer of a note also makes one try at its plain name, for members of level 4. The note stands without it.
 - The marks of the third release's backups, and the migration's last stamp, each have a second object with a random ending, which this release reads. Earlier releases read exactly one name. If that is not listed, a repeated step must either write it again or leave them with no mark, and it writes it.
 - A plain `Put` is repeated after the 5xx of a store other than MinIO, since its caller has chosen the name and may have no other. Failing on every store was tried, and would have had programs that follow the last release's manual fail at each of Amazon's routine internal errors. MinIO is known by its name or, behind a proxy, by a header that it always sends.
-- A writer's own S3 client repeats by its own rules, and so does a Python filesystem of an unknown kind that alone has the keys. Tamp's code in that process then has no way to the store that does not repeat. Only a copy by the coordinator could help, which would put a request to the store into each commit.
+- A writer's own S3 client repeats by its own rules. So does a Python filesystem of an unknown kind, and if that alone has the keys, Python refuses the upload, unless the server says that it is Amazon's or `tamp store`'s. For the former, only a copy by the coordinator could help, which would put a request to the store into each commit.
 
 ## Why Tamp cannot protect a writer's own client
 

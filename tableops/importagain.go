@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrystone/tamp/format/parquet"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 	"github.com/quarrystone/tamp/worker"
@@ -27,16 +28,35 @@ type earlierCopies struct {
 	tries map[string][]s3store.Entry
 	// gone has the originals that are no longer in the folder, by the folders that they were directly in.
 	gone map[string][]string
+	// inherited has the listed copies that were made for another table, of which this is a clone or an export.
+	inherited map[string]string
 }
 
-// findEarlierCopies takes the folder of a table's copies, and the folder that is imported, with its objects.
-func findEarlierCopies(ctx context.Context, store *s3store.Store, copies, folder string, objects []s3store.Entry) (earlierCopies, error) {
-	e := earlierCopies{map[string][]s3store.Entry{}, map[string][]string{}}
-	err := store.Walk(ctx, copies, func(object s3store.Entry) {
-		if original := originalOf(copies, object.Path); strings.HasPrefix(original, folder) && !strings.HasSuffix(original, receiptSuffix) {
-			e.tries[original] = append(e.tries[original], object)
+// findEarlierCopies takes the folder's objects.
+func (r *folderReader) findEarlierCopies(ctx context.Context, objects []s3store.Entry) (earlierCopies, error) {
+	e := earlierCopies{map[string][]s3store.Entry{}, map[string][]string{}, map[string]string{}}
+	note := func(object s3store.Entry) (original string) {
+		original, isCopy := rules.OriginalOfCopy(object.Path)
+		if !isCopy || !strings.HasPrefix(original, r.folder()) || strings.HasSuffix(original, receiptSuffix) {
+			return ""
 		}
-	})
+		e.tries[original] = append(e.tries[original], object)
+		return original
+	}
+	err := r.store.Walk(ctx, r.copies.folder, func(object s3store.Entry) { note(object) })
+	if err == nil {
+		err = eachLiveRun(ctx, r.conn, r.Table, func(run *tampv1.Run) error {
+			for _, f := range run.Files {
+				if strings.HasPrefix(f.Path, r.copies.folder) {
+					continue
+				}
+				if original := note(s3store.Entry{Path: f.Path, Bytes: int64(f.Bytes)}); original != "" {
+					e.inherited[original] = f.Path
+				}
+			}
+			return nil
+		})
+	}
 	gone := maps.Clone(e.tries)
 	for _, object := range objects {
 		delete(gone, object.Path)

@@ -82,7 +82,9 @@ func checkObjects(ctx context.Context, conn *connection, tables []*importing, on
 		return err
 	}
 	for i, t := range tables {
-		t.spec = inspectors[i].widened()
+		if t.spec, err = inspectors[i].widened(); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -105,8 +107,8 @@ func (t *importing) droppedAtSource() []string {
 	return given.Dropped
 }
 
-func checkColumns(ctx context.Context, _ map[string]int64, inspector *inspector, _ *tampv1.Run, f *tampv1.File) error {
-	if err := inspector.inspectColumns(ctx, f.Path, int64(f.Bytes)); err != nil {
+func checkColumns(ctx context.Context, _ map[string]int64, inspector *inspector, run *tampv1.Run, f *tampv1.File) error {
+	if err := inspector.inspectColumns(ctx, run, f.Path, int64(f.Bytes)); err != nil {
 		return fmt.Errorf("%q, whose columns must be read even if the store is not checked: %w", f.Path, err)
 	}
 	return nil

@@ -69,7 +69,10 @@ func copiesFolder(conn *connection, table uint64) string {
 
 // originalOf returns the path of a copy's original, and any other path as it is. folder has the table's copies.
 func originalOf(folder, path string) string {
-	return strings.TrimPrefix(rules.WithoutTry(folder, path), folder)
+	if original, isCopy := rules.OriginalOfCopy(path); isCopy {
+		return original
+	}
+	return strings.TrimPrefix(path, folder)
 }
 
 // findCopies reads the footers of those objects that have columns in their paths.
@@ -207,9 +210,13 @@ func refuseOtherForm(ctx context.Context, conn *connection, table *tampv1.Table,
 func refuseCounterpart(ctx context.Context, conn *connection, table *tampv1.Table, run *tampv1.Run, otherPath string) error {
 	imported, err := isPathImported(ctx, conn, table, run, otherPath)
 	if imported {
-		return fmt.Errorf("its rows were already imported as %q, and to import both a file and its copy would double them: import the folder into a new table", otherPath)
+		return errOtherForm(otherPath)
 	}
 	return err
+}
+
+func errOtherForm(path string) error {
+	return fmt.Errorf("its rows were already imported as %q, and to import both a file and its copy would double them: import the folder into a new table", path)
 }
 
 // isPathImported reports whether a path is imported, with any details. like is any sound run of one file.

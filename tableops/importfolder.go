@@ -79,16 +79,19 @@ func (f Folder) writeManifest(ctx context.Context, conn *connection, to io.Write
 	if err != nil {
 		return nil, nil, err
 	}
+	spec, err := r.inspector.widened()
+	if err == nil && r.copies != nil {
+		spec, err = r.copies.columns.NoteGuesses(spec)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
 	w := manifest.NewFolderWriter(to, f.NewestByName)
 	_ = w.Table(&tampv1.Table{Spec: table.Spec}, nil) // Finish returns the first error.
 	for _, run := range runs {
 		_ = w.Run(f.Table, run)
 	}
-	spec := r.inspector.widened()
-	if r.copies != nil {
-		spec, err = r.copies.columns.NoteGuesses(spec)
-	}
-	return spec, r.copies, cmp.Or(err, w.Finish())
+	return spec, r.copies, w.Finish()
 }
 
 // A folderReader makes a run of each file in a folder.
@@ -116,7 +119,7 @@ func (r *folderReader) readRuns(ctx context.Context, progress ProgressFunc) ([]*
 			return nil, err
 		}
 		if r.table.Version > 0 {
-			if r.copies.earlier, err = findEarlierCopies(ctx, r.store, r.copies.folder, r.folder(), objects); err != nil {
+			if r.copies.earlier, err = r.findEarlierCopies(ctx, objects); err != nil {
 				return nil, err
 			}
 		}
@@ -181,6 +184,9 @@ func (r *folderReader) runOfObject(ctx context.Context, object s3store.Entry, da
 	if err != nil || r.table.Spec.Format != parquet.Name {
 		return run, err
 	}
+	if copied := r.copies.earlier.inherited[object.Path]; copied != "" {
+		return nil, errOtherForm(copied)
+	}
 	if err = addChecksum(ctx, r.conn, r.store, r.table, run); err == nil {
 		err = refuseOtherForm(ctx, r.conn, r.table, run, copiesFolder(r.conn, r.table.Id)+object.Path)
 	}
@@ -214,6 +220,9 @@ func (r *folderReader) runOfCopy(ctx context.Context, o original) (*tampv1.Run, 
 		return run, err
 	case other:
 		return r.runOfEarlierCopy(ctx, file, run)
+	}
+	if copied := r.copies.earlier.inherited[o.Path]; copied != "" {
+		return nil, errOtherForm(copied)
 	}
 	return run, refuseCounterpart(ctx, r.conn, r.table, run, o.Path)
 }

@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"strings"
 
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/s3store"
 )
 
@@ -56,6 +57,11 @@ func refuseOwnedObject(object string) error {
 		if at := strings.LastIndex("/"+object, "/"+f.records); at >= 0 && f.record.MatchString(object[at+len(f.records):]) {
 			return ownedBy(f.what, object)
 		}
+	}
+	// A table's folder has a merge's inputs beside its outputs, and one of copies has every try.
+	if _, isCopy := rules.OriginalOfCopy(object); isCopy || rules.NamedByTamp(object) {
+		return fmt.Errorf(`the folder has files of a Tamp table, as %q shows. Some may be dead, so importing them all could double rows and bring back deleted ones. `+
+			`Import what "tamp export" writes in that cluster, or write a manifest of the files that you want`, object)
 	}
 	for _, f := range formatsByPath {
 		if f.file.MatchString(object) {

@@ -45,6 +45,8 @@ type importing struct {
 	// ignoresPaths is set if names in paths are no columns. copies is nil unless the table imports a folder of Parquet files.
 	ignoresPaths bool
 	copies       *copies
+	// checked is the spec that the files were checked against. It is nil if the import makes the table, which nobody can then change.
+	checked *tampv1.TableSpec
 	// goneOriginals is as in an ImportReport.
 	goneOriginals []string
 	// checkedRuns is as in an ImportRequest. It is nil if no other import could make this one wrong.
@@ -146,7 +148,7 @@ func (t *importing) find(ctx context.Context, conn *connection) error {
 		return fmt.Errorf("the manifest's rows are downsampled, and table %q exists without that rule: let the import create the table", t.Name)
 	}
 	t.id, t.retention, t.joining = table.GetId(), table.GetRetention(), table.GetJoining()
-	t.incarnation = cmp.Or(t.incarnation, table.GetIncarnation())
+	t.incarnation, t.checked = cmp.Or(t.incarnation, table.GetIncarnation()), cmp.Or(t.checked, table.GetSpec())
 	if table.GetImporting() && table.GetImportName() != t.importName {
 		t.unfinished = table
 	}
@@ -217,6 +219,9 @@ func (t *importing) sendChecked(ctx context.Context, conn *connection, done func
 	}
 }
 
+// beforeSending is nil, except in a test that changes a table at the last moment.
+var beforeSending func(table string)
+
 func (t *importing) send(ctx context.Context, conn *connection, done func(files int)) error {
 	if t.id == 0 {
 		ctx, cancel := conn.Bound(ctx)
@@ -230,6 +235,12 @@ func (t *importing) send(ctx context.Context, conn *connection, done func(files 
 	if err := t.declare(ctx, conn); err != nil {
 		return err
 	}
+	if err := t.holdOptions(ctx, conn); err != nil {
+		return err
+	}
+	if beforeSending != nil {
+		beforeSending(t.Name)
+	}
 	err := t.inBatches(ctx, conn, t.fresh, false, func(batch []manifest.Run, _ []*tampv1.Run, _ []bool) error {
 		done(filesIn(batch))
 		return nil
@@ -238,6 +249,31 @@ func (t *importing) send(ctx context.Context, conn *connection, done func(files 
 		return err
 	}
 	return t.retain(ctx, conn)
+}
+
+// holdOptions refuses a table that has been tied, or given another order, since the files were checked. An import that adds no
+// column declares those that the table has, since the cluster refuses any declaration once the spec has changed.
+func (t *importing) holdOptions(ctx context.Context, conn *connection) error {
+	if len(t.fresh) == 0 || t.checked == nil || t.spec.GetFormat() != parquet.Name {
+		return nil
+	}
+	ctx, cancel := conn.Bound(ctx)
+	defer cancel()
+	table, err := conn.GetTable(ctx, t.Name)
+	switch {
+	case err != nil || table.GetId() != t.id: // The import itself reports a table that was dropped.
+		return err
+	case !hasOptions(table.GetSpec(), t.checked):
+		return fmt.Errorf("the format options of table %q have changed since the files were checked: repeat the import", t.Name)
+	case t.declaration != nil || conn.Node.GetStoredLevel() < wire.Level5:
+		return nil
+	}
+	same := &tampv1.DeclareSchemaRequest{Spec: table.Spec, Columns: table.Spec, AsStored: true, DryRun: true}
+	answer, err := conn.DeclareSchema(ctx, same)
+	if err == nil && answer.GetMisfit() == "" && !answer.GetChanged() {
+		t.declaration = same
+	}
+	return err
 }
 
 // declare has the files' new columns go with the first runs, so that an import which is refused leaves none.

@@ -2,6 +2,7 @@ package tableops
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,12 +40,15 @@ type inspector struct {
 	checksPaths bool
 
 	mu sync.Mutex
-	// schema is the table's, with the columns of every Parquet file so far. It is nil until one adds some.
-	schema *columns.Schema
+	// wider has each form in which some Parquet file would leave the table, and the least path of such a file.
+	wider map[declaration]string
 }
 
+// A declaration is the two texts of a spec that give its columns.
+type declaration struct{ formatOptions, schema string }
+
 func newInspector(store worker.Store, spec *tampv1.TableSpec) *inspector {
-	return &inspector{store: store, spec: spec}
+	return &inspector{store: store, spec: spec, wider: map[declaration]string{}}
 }
 
 // canInspect is true of the built-in formats.
@@ -69,7 +73,7 @@ func (i *inspector) inspectOpen(ctx context.Context, path string, object io.Read
 		var wider *tampv1.TableSpec
 		spec := i.specFor(ctx, object, size)
 		if file, wider, err = parquet.Inspect(spec, object, size); err == nil && wider != spec {
-			err = i.addColumns(wider)
+			i.addColumns(path, wider)
 		}
 		if err == nil && !i.exported {
 			err = parquet.CheckStored(ctx, spec, object, size, true)
@@ -105,8 +109,8 @@ func (i *inspector) specFor(ctx context.Context, object io.ReaderAt, size int64)
 	return parquet.WithUndeclaredMarks(ctx, i.spec, object, size)
 }
 
-// inspectColumns is inspect for a Parquet file whose rows and keys are taken on trust.
-func (i *inspector) inspectColumns(ctx context.Context, path string, size int64) error {
+// inspectColumns is inspect for a Parquet file whose rows and keys are taken on trust. Its cell is not, since filters go by that.
+func (i *inspector) inspectColumns(ctx context.Context, run *tampv1.Run, path string, size int64) error {
 	object, err := i.open(ctx, path, size)
 	if err == nil {
 		err = i.refusePathColumns(path, object, size)
@@ -117,7 +121,7 @@ func (i *inspector) inspectColumns(ctx context.Context, path string, size int64)
 	spec := i.specFor(ctx, object, size)
 	wider, err := parquet.InspectColumns(spec, object, size)
 	if err == nil && wider != spec {
-		err = i.addColumns(wider)
+		i.addColumns(path, wider)
 	}
 	if err == nil && !i.exported {
 		err = parquet.CheckStored(ctx, spec, object, size, false)
@@ -125,7 +129,7 @@ func (i *inspector) inspectColumns(ctx context.Context, path string, size int64)
 	if err != nil {
 		return err
 	}
-	return i.refuseDropped(ctx, object, size)
+	return cmp.Or(i.refuseDropped(ctx, object, size), parquet.CheckRun(ctx, i.spec, object, size, run))
 }
 
 // refuseDropped refuses a new Parquet file with values that the table would hide.
@@ -140,36 +144,33 @@ func (i *inspector) refuseDropped(ctx context.Context, object io.ReaderAt, size 
 }
 
 // addColumns takes the table as one file would leave it.
-func (i *inspector) addColumns(wider *tampv1.TableSpec) error {
-	added, err := columns.LoadDeclaration(wider)
-	if err != nil {
-		return err
-	}
+func (i *inspector) addColumns(path string, wider *tampv1.TableSpec) {
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	if i.schema != nil {
-		// A new column of INT96 times gets the finest unit that any file needs.
-		finer := i.schema.Int96Units()
-		maps.Copy(finer, added.Int96Units())
-		for path, nanos := range i.schema.Int96Units() {
-			finer[path] = finer[path] || nanos
-		}
-		if added, err = i.schema.WithInt96Units(finer).Admit(added.WithInt96Units(finer), columns.Stored); err != nil {
-			return fmt.Errorf("it cannot be merged with the other files: %w", err)
-		}
-	}
-	i.schema = added
-	return nil
+	texts := declaration{wider.GetFormatOptions(), wider.GetSchema()}
+	i.wider[texts] = min(cmp.Or(i.wider[texts], path), path)
 }
 
-// widened returns the table's spec with the columns of all the files.
-func (i *inspector) widened() *tampv1.TableSpec {
-	if i.schema == nil {
-		return i.spec
+// widened returns the table's spec with the columns of all the files. It joins them in the order of their paths, and not in
+// that in which they were read, so that a dry run and the import agree.
+func (i *inspector) widened() (*tampv1.TableSpec, error) {
+	var joined *columns.Schema
+	for _, texts := range slices.SortedFunc(maps.Keys(i.wider), func(a, b declaration) int { return cmp.Compare(i.wider[a], i.wider[b]) }) {
+		added, err := columns.LoadDeclaration(&tampv1.TableSpec{FormatOptions: texts.formatOptions, Schema: texts.schema})
+		if err == nil && joined != nil {
+			added, err = joined.JoinFiles(added)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%q: it cannot be merged with the other files: %w", i.wider[texts], err)
+		}
+		joined = added
+	}
+	if joined == nil {
+		return i.spec, nil
 	}
 	spec := proto.CloneOf(i.spec)
-	spec.FormatOptions, spec.Schema = i.schema.Texts()
-	return spec
+	spec.FormatOptions, spec.Schema = joined.Texts()
+	return spec, nil
 }
 
 // checkDeclared compares what a manifest says of a file with what the file says. A wider range than the real one is harmless.

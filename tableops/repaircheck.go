@@ -73,7 +73,11 @@ func checkFit(ctx context.Context, store worker.Store, spec *tampv1.TableSpec, r
 	if err != nil || len(has.Columns) == 0 {
 		return err
 	}
-	needs, err := columns.LoadDeclaration(inspector.widened())
+	wider, err := inspector.widened()
+	if err != nil {
+		return err
+	}
+	needs, err := columns.LoadDeclaration(wider)
 	if err != nil {
 		return err
 	}

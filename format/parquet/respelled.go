@@ -4,8 +4,11 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"regexp"
+	"slices"
 	"strings"
 	"unicode"
+	"unicode/utf16"
 
 	"github.com/quarrystone/tamp/format/parquet/internal/column"
 	"github.com/quarrystone/tamp/internal/columns"
@@ -17,7 +20,7 @@ func (w *Writer) RestoreNames(to io.Writer, file io.ReaderAt, size int64) error 
 	respelled := map[int32]string{}
 	for _, c := range w.table.Columns {
 		c.Walk(func(_ string, f *columns.Field) {
-			if avroName(f.Name) != f.Name {
+			if !plainName.MatchString(f.Name) {
 				respelled[f.ID] = f.Name
 			}
 		})
@@ -31,7 +34,7 @@ func (w *Writer) RestoreNames(to io.Writer, file io.ReaderAt, size int64) error 
 	}
 	changed := false
 	for i := range metadata.Schema {
-		if e := &metadata.Schema[i]; e.FieldID.Valid && respelled[e.FieldID.V] != "" && e.Name == avroName(respelled[e.FieldID.V]) {
+		if e := &metadata.Schema[i]; e.FieldID.Valid && respelled[e.FieldID.V] != e.Name && isRespelling(e.Name, respelled[e.FieldID.V]) {
 			e.Name, changed = respelled[e.FieldID.V], true
 		}
 	}
@@ -54,17 +57,27 @@ func (w *Writer) RestoreNames(to io.Writer, file io.ReaderAt, size int64) error 
 	return err
 }
 
-func avroName(name string) string {
-	var spelled strings.Builder
+// isRespelling reports whether an engine may have written a name so. Each character is kept, or is _x and its code in hex,
+// and a digit at the start follows an underscore. Libraries differ in which characters they keep, and Java writes the two
+// halves of one beyond U+FFFF.
+func isRespelling(spelled, name string) bool {
 	for i, r := range name {
-		switch {
-		case i == 0 && unicode.IsDigit(r):
-			fmt.Fprintf(&spelled, "_%c", r)
-		case r == '_', unicode.IsLetter(r), unicode.IsDigit(r):
-			spelled.WriteRune(r)
-		default:
-			fmt.Fprintf(&spelled, "_x%X", r)
+		high, low := utf16.EncodeRune(r)
+		forms := []string{fmt.Sprintf("_x%X_x%X", high, low), fmt.Sprintf("_x%X", r), string(r)}
+		if i == 0 && unicode.IsNumber(r) {
+			forms = append(forms, "_"+string(r))
+		}
+		at := slices.IndexFunc(forms, func(form string) bool { return strings.HasPrefix(spelled, form) })
+		if r == '_' { // It is always kept, also before what looks like a code.
+			at = 2
+		}
+		var found bool
+		if spelled, found = strings.CutPrefix(spelled, forms[max(at, 0)]); !found {
+			return false
 		}
 	}
-	return spelled.String()
+	return spelled == ""
 }
+
+// Every engine keeps such a name.
+var plainName = regexp.MustCompile(`^[A-Za-z_]\w*$`)

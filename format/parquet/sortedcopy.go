@@ -34,14 +34,14 @@ func WriteSorted(ctx context.Context, table *tampv1.TableSpec, file io.ReaderAt,
 	var rows uint64
 	err = (&conversion{job: j, in: in, pass: p, sorts: true}).run(func(_ Cell, described *tampv1.File, data *io.SectionReader) error {
 		if rows > 0 {
-			return errors.New(`sorted, its nested columns would need several files: add it with "tamp put"`)
+			return errors.New(`sorted, its nested columns would need several files: write it with any columns of its path, and add it with "tamp put"`)
 		}
 		rows = described.Rows
 		_, err := io.Copy(to, data)
 		return err
 	})
 	if err == nil && rows != uint64(in.rows) {
-		err = errors.New(`it is not sorted, and repeats a key, which a file of a newest-wins table may not: add it with "tamp put", which keeps each key's last row`)
+		err = errors.New(`it is not sorted, and repeats a key, which a file of a newest-wins table may not: write it with any columns of its path, and add it with "tamp put", which keeps each key's last row`)
 	}
 	return err
 }

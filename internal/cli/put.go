@@ -33,6 +33,7 @@ type putCmd struct {
 	To          *uint64 `placeholder:"OFFSET" and:"offsets" commandLineOnly:"" help:"The offset of the first record that this put does not cover. The table stores it."`
 	ReadFrom    *uint64 `placeholder:"OFFSET" commandLineOnly:"" help:"The offset from which the log was read. After a recovery or a restore it is needed, and may not be past --from."`
 	Replace     string  `placeholder:"GUARD" commandLineOnly:"" help:"Put these rows in place of the cells that \"tamp scan --guard\" read, unless those were written to since."`
+	PathColumns bool    `default:"true" negatable:"" commandLineOnly:"" help:"Refuse a Parquet file that lacks a column which a folder named name=value in its path gives, as in Hive. On by default."`
 	Yes         bool    `short:"y" commandLineOnly:"" help:"With --replace: go ahead, although there are fewer rows than the scan read."`
 	connectFlags
 	jsonFlag

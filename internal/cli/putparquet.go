@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"sync"
@@ -37,7 +38,10 @@ func (c *putCmd) uploadParquet(ctx context.Context, conn *connection, store work
 		return nil, err
 	}
 	w.Place = parquet.Place{Partition: c.partition(), Window: c.Window}
-	if err := c.eachParquet(1, func(_ int, file io.ReaderAt, size int64) error { return w.Admit(ctx, file, size) }); err != nil {
+	err = c.eachParquet(1, func(i int, file io.ReaderAt, size int64) error {
+		return cmp.Or(w.Admit(ctx, file, size), c.refusePathColumns(filepath.ToSlash(c.Files[i]), file, size))
+	})
+	if err != nil {
 		return nil, c.unlessReplay(ctx, conn, err)
 	}
 	if w.MustDeclare() {
@@ -59,6 +63,19 @@ func (c *putCmd) uploadParquet(ctx context.Context, conn *connection, store work
 		return nil, err
 	}
 	return slices.Concat(runs...), uploaded()
+}
+
+// refusePathColumns keeps a put from losing the value of a Hive partition, which is only in the file's path.
+func (c *putCmd) refusePathColumns(path string, file io.ReaderAt, size int64) error {
+	if !c.PathColumns || !parquet.HasPathColumns(path) {
+		return nil
+	}
+	lack, err := parquet.Lacks(path, file, size)
+	if names := lack.Names(); len(names) > 0 {
+		return fmt.Errorf(`its path has the columns %q, which the file lacks. Write them into the file, or take the folder with "tamp import --prefix". `+
+			"If those names are no columns, add --no-path-columns", names)
+	}
+	return err
 }
 
 // unlessReplay is for files that do not fit the table. They may have done before a column was dropped, and be in it.

@@ -51,7 +51,10 @@ func appendRowJSON(line []byte, cell *tampv1.Run, row *format.Row) []byte {
 // appendField puts bytes that are not UTF-8 in base64, under a name that says so.
 func appendField(line []byte, name string, content []byte) []byte {
 	line = append(append(line, '"'), name...)
-	if quoted, err := jsontext.AppendQuote(append(line, `":`...), content); err == nil {
+	// A control character takes six bytes as text, which could make a long row more than "tamp put" reads.
+	const alwaysAsText = 1 << 20
+	quoted, err := jsontext.AppendQuote(append(line, `":`...), content)
+	if err == nil && len(quoted)-len(line) <= max(alwaysAsText, base64.StdEncoding.EncodedLen(len(content))) {
 		return quoted
 	}
 	return append(base64.StdEncoding.AppendEncode(append(line, `_base64":"`...), content), '"')

@@ -18,3 +18,12 @@ func TestARowIsPrintedAsAnyOtherJSON(t *testing.T) {
 		}
 	}
 }
+
+func TestALongValueOfControlCharactersIsPrintedInBase64(t *testing.T) {
+	if short := string(appendField(nil, "value", []byte{0})); short != `"value":"\u0000"` {
+		t.Errorf("a short one is %s", short)
+	}
+	if long := appendField(nil, "value", make([]byte, 3<<20)); len(long) != len(`"value_base64":""`)+4<<20 {
+		t.Errorf("a long one takes %d bytes", len(long))
+	}
+}

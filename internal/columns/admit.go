@@ -36,6 +36,8 @@ func CheckNames(has func(name string) bool) error {
 type admission struct {
 	table *Schema
 	mode  Mode
+	// loosens lets the rows lack a field that cannot be null so far.
+	loosens bool
 	// ofArrow is the rows' isArrow.
 	ofArrow bool
 	// evolved is set by a change that workers of earlier releases would take for damage.
@@ -50,7 +52,20 @@ type admission struct {
 
 // Admit returns the table's schema with the rows' new columns and wider types, or s itself if they need none.
 // New fields may still lack ids.
-func (s *Schema) Admit(rows *Schema, mode Mode) (*Schema, error) {
+func (s *Schema) Admit(rows *Schema, mode Mode) (*Schema, error) { return s.admit(rows, mode, false) }
+
+// JoinFiles takes two schemas that one table would have, each after storing some files, and returns the one after all of them.
+// The table has declared none of the fields in which they differ. So a field that either lacks is nullable, and INT96 times
+// get the finer unit.
+func (s *Schema) JoinFiles(other *Schema) (*Schema, error) {
+	finer := other.Int96Units()
+	for path, nanos := range s.Int96Units() {
+		finer[path] = finer[path] || nanos
+	}
+	return s.WithInt96Units(finer).admit(other.WithInt96Units(finer), Stored, true)
+}
+
+func (s *Schema) admit(rows *Schema, mode Mode, loosens bool) (*Schema, error) {
 	if err := cmp.Or(s.checkKeys(rows), s.CheckColumns(rows)); err != nil {
 		return nil, err
 	}
@@ -59,7 +74,7 @@ func (s *Schema) Admit(rows *Schema, mode Mode) (*Schema, error) {
 			return nil, err
 		}
 	}
-	a := &admission{table: s, mode: mode, ofArrow: rows.isArrow, evolved: rows.Evolved || rows.HasHabits && mode == Converted || rows.HasOlderLists && mode == Stored}
+	a := &admission{table: s, mode: mode, loosens: loosens, ofArrow: rows.isArrow, evolved: rows.Evolved || rows.HasHabits && mode == Converted || rows.HasOlderLists && mode == Stored}
 	if mode == Stored {
 		a.widened = rows.Widened
 	}
@@ -126,7 +141,7 @@ func (s *Schema) checkKeys(rows *Schema) error {
 // column returns declared itself if it holds the rows' column, which may be nil.
 func (a *admission) column(declared, own *Field) (*Field, error) {
 	if own == nil {
-		out, err := withNulls(declared, declared.Name)
+		out, err := a.withNulls(declared, declared.Name)
 		if err != nil {
 			return nil, err
 		}
@@ -280,7 +295,12 @@ func (a *admission) newField(own *Field, path string, padded bool) (_ *Field, er
 }
 
 // withNulls returns a field that can be null in the rows that lack it. pyarrow cannot read a null in a list of fixed size.
-func withNulls(declared *Field, path string) (*Field, error) {
+func (a *admission) withNulls(declared *Field, path string) (*Field, error) {
+	if !declared.Nullable && a.loosens {
+		out := *loosened(declared)
+		out.Nullable = true
+		return &out, nil
+	}
 	if !declared.Nullable {
 		return nil, fmt.Errorf("it lacks column %q, which cannot be null in the table; add it, as %s", path, declared.ArrowName())
 	}

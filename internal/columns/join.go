@@ -155,7 +155,7 @@ func (a *admission) joinParts(declared, own *Field, path string) (parts []*Field
 		if other, inner := unmatched[part.Name], path+"."+part.Name; other != nil {
 			part, err = a.join(part, other, inner)
 		} else {
-			part, err = withNulls(part, inner)
+			part, err = a.withNulls(part, inner)
 		}
 		if err != nil {
 			return nil, err

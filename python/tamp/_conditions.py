@@ -17,6 +17,8 @@ from ._columns import plain
 from ._nodes import Message
 
 _MOST_KINDS = 32
+# Arrow takes quadratic time over many ranges, and then overflows its stack. So beyond this many, the short ones join a set.
+_FEW_RANGES, _SHORT_RANGE = 32, 256
 
 
 def filter_of(condition: Message, stored: pa.Schema, shown: pa.Schema) -> pc.Expression:
@@ -33,7 +35,7 @@ def filter_of(condition: Message, stored: pa.Schema, shown: pa.Schema) -> pc.Exp
         del edges[0]
     compared = column if shown.field(name).type == kind else column.cast(kind)
     if kind == pa.float64():
-        passes = _any([_float_from(compared, low) & ~_float_from(compared, high) for low, high in _ranges(edges)])
+        passes = _float_in(compared, edges)
     elif kind in (pa.string(), pa.binary()):
         passes = _text_in(compared, kind, edges)
     else:
@@ -67,7 +69,8 @@ def _failing(test: Message, kind: pa.DataType) -> Iterator[pc.Expression]:
         return
     gaps = edges[1:] if edges[:1] == [b""] else [b"", *edges]
     if kind not in (pa.string(), pa.binary()):
-        for first, last in _integer_ranges(kind, gaps, 10 ** (test["scale"] - scale_of(kind))):
+        for numbers in _integer_ranges(kind, gaps, 10 ** (test["scale"] - scale_of(kind))):
+            first, last = _values(kind, [numbers[0], numbers[-1]])
             yield column == first if first == last else (column >= first) & (column <= last)
         return
     for low, high in _ranges(gaps):
@@ -105,6 +108,17 @@ def _float_from(column: pc.Expression, edge: bytes | None) -> pc.Expression:
     return column.is_nan() | (column > value if len(edge) > 8 else column >= value)
 
 
+def _float_in(column: pc.Expression, edges: Sequence[bytes]) -> pc.Expression:
+    points, tests = [], []
+    for low, high in _ranges(edges):
+        # A set goes by a float's bits, of which zero and NaN have several.
+        if len(low) == 8 and high == low + b"\0" and abs(value := float_of(low)) > 0:
+            points.append(value)
+        else:
+            tests.append(_float_from(column, low) & ~_float_from(column, high))
+    return _any([*tests, column.isin(pa.array(points, pa.float64()))] if points else tests)
+
+
 def _text_in(column: pc.Expression, kind: pa.DataType, edges: Sequence[bytes]) -> pc.Expression:
     points, tests = [], []
     for low, high in _ranges(edges):
@@ -117,12 +131,18 @@ def _text_in(column: pc.Expression, kind: pa.DataType, edges: Sequence[bytes]) -
 
 def _integer_in(column: pc.Expression, kind: pa.DataType, edges: Sequence[bytes], coarser: int) -> pc.Expression:
     ranges = list(_integer_ranges(kind, edges, coarser))
-    points = [first for first, last in ranges if first == last]
-    tests = [(column >= first) & (column <= last) for first, last in ranges if first != last]
-    return _any([*tests, column.isin(pa.array(points, kind))] if points else tests)
+    longest = 1 if len(ranges) <= _FEW_RANGES else _SHORT_RANGE
+    points = [number for numbers in ranges if not numbers[longest:] for number in numbers]
+    ends = (_values(kind, [numbers[0], numbers[-1]]) for numbers in ranges if numbers[longest:])
+    tests = [(column >= first) & (column <= last) for first, last in ends]
+    return _any([*tests, column.isin(_values(kind, points))] if points else tests)
 
 
-def _integer_ranges(kind: pa.DataType, edges: Sequence[bytes], coarser: int) -> Iterator[tuple[pa.Scalar, pa.Scalar]]:
+def _values(kind: pa.DataType, numbers: Sequence[int]) -> pa.Array:
+    return pa.array([Decimal(f"{n}e-{kind.scale}") for n in numbers] if pa.types.is_decimal(kind) else numbers, kind)
+
+
+def _integer_ranges(kind: pa.DataType, edges: Sequence[bytes], coarser: int) -> Iterator[range]:
     """INT96 is read in a coarser unit than its edges have."""
     if pa.types.is_decimal(kind):
         held = range(1 - 10**kind.precision, 10**kind.precision)
@@ -130,14 +150,9 @@ def _integer_ranges(kind: pa.DataType, edges: Sequence[bytes], coarser: int) -> 
         start = 0 if pa.types.is_unsigned_integer(kind) else -(1 << kind.bit_width - 1)
         held = range(start, start + (1 << kind.bit_width))
 
-    def value(number: int) -> pa.Scalar:
-        return pa.scalar(Decimal(f"{number}e-{kind.scale}") if pa.types.is_decimal(kind) else number, kind)
-
     def number_at(edge: bytes | None) -> int:
         if not edge:
             return held.stop if edge is None else held.start
         return min(max(-(-integer_of(edge) // coarser), held.start), held.stop)
 
-    for first, last in ((number_at(low), number_at(high) - 1) for low, high in _ranges(edges)):
-        if first <= last:
-            yield value(first), value(last)
+    return filter(None, (range(number_at(low), number_at(high)) for low, high in _ranges(edges)))

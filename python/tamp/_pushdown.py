@@ -76,7 +76,7 @@ def predicate_of(expression: pc.Expression) -> Message | None:
 
     try:
         return _predicate(read(*next(parts)))
-    except NotImplementedError:
+    except (NotImplementedError, RecursionError):  # DuckDB nests a long OR one level for each term.
         return None
 
 

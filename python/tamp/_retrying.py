@@ -84,6 +84,12 @@ def status_of(error: Exception) -> int:
     return int((getattr(error, "response", None) or {}).get("ResponseMetadata", {}).get("HTTPStatusCode", 0))
 
 
+def server_of(error: Exception) -> str:
+    """Returns the name that the server gave itself, if the error is botocore's and of an answer."""
+    answer = (getattr(error, "response", None) or {}).get("ResponseMetadata", {})
+    return str(answer.get("HTTPHeaders", {}).get("server", ""))
+
+
 def _refusal_in(error: Exception) -> _Refusal | None:
     """Returns None for an error that is not of a request by pyarrow or botocore."""
     if is_botocores(error):

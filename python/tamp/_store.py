@@ -12,10 +12,12 @@ from ._errors import Error
 from ._forks import note_use
 from ._nodes import Message
 from ._opening import Opener
-from ._retrying import REQUEST_SECONDS, is_botocores, retried, status_of
+from ._retrying import REQUEST_SECONDS, is_botocores, retried, server_of, status_of
 from ._uploads import MAX_REQUEST_BYTES, ThroughBotocore, ThroughS3fs, ThroughUnknown, encryption_of
 
 _CHECKSUM_PIECE_BYTES = 1 << 20
+# These replace an object atomically. The second is the gateway of "tamp store".
+_ATOMIC_SERVERS = "AmazonS3", "VERSITYGW"
 
 
 def _region_of(host: str) -> str:
@@ -132,7 +134,7 @@ class Store:
             raise _NotKeptError(f"the store took {size} bytes as {path}, but the object {found}")
 
     def _copy_of(self, key: str, size: int, keys: Iterator[str]) -> str:
-        """Returns a key that was written just once, or the same key if only the filesystem can reach the store."""
+        """Returns a key that was written just once, or the same key if a repeated write does no harm in the store."""
         try:
             self._direct.copy(key, copy := next(keys))
         except Exception as error:
@@ -144,6 +146,12 @@ class Store:
                 ) from None
             if not _lacks_keys(error):
                 raise
+            if server_of(error) not in _ATOMIC_SERVERS:
+                raise Error(
+                    "nothing was added: your filesystem may have repeated its upload, which in this store could destroy "
+                    f"the file later, and a safe copy could not be made: {error}\n"
+                    "Put the store's keys in the AWS_ variables too, or give Client pyarrow's S3FileSystem or s3fs"
+                ) from error
             self._commits_copies = False
             return key
         return copy

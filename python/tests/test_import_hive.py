@@ -222,3 +222,10 @@ def test_another_formats_table_is_refused_at_any_depth(lake: Lake, record: str, 
     for inside in "", "/db/t", "/db/t/data", "/db/t/data/a/b/":
         assert owner in (outcome := lake.run(inside=inside)) and "nothing was changed" in outcome, outcome
     assert "Imported 1 file" in lake.run(inside="/db/t2/data")
+
+
+def test_a_put_does_not_leave_a_paths_column_out_unasked(lake: Lake) -> None:
+    lake.create()
+    lake.put("shop=7/0.parquet")
+    assert '["shop"]' in lake.command("put", lake.table, path := str(lake.local / "shop=7/0.parquet"))
+    assert "Committed" in lake.command("put", lake.table, path, "--no-path-columns")

@@ -171,3 +171,23 @@ def test_every_reader_agrees_with_duckdb(client: tamp.Client, command: Command, 
         for name in (table, f"{table}_put")
     )
     assert ours == gos
+
+
+@pytest.mark.parametrize("column", ["k", "f"])
+def test_a_long_list_of_values_is_one_test(client: tamp.Client, column: str) -> None:
+    table, rows = f"long_list_{column}", pa.table({"k": range(40_000), "f": pa.array(range(40_000), pa.float64())})
+    client.create_table(table, rows.schema, sort_by=["k"])
+    client.append(table, rows)
+    wanted = [n for n in range(36_000 if column == "k" else 22_000) if n % 3 < 2]
+    with client.snapshot(table, where=f"{column} IN ({','.join(map(str, wanted))})") as snapshot:
+        assert snapshot.dataset().to_table()["k"].to_pylist() == wanted
+
+
+@pytest.mark.parametrize("terms", [900, 1500])
+def test_sql_may_have_a_long_chain_of_ors(client: tamp.Client, terms: int) -> None:
+    table, rows = f"chain_{terms}", pa.table({"k": range(5000)})
+    client.create_table(table, rows.schema, sort_by=["k"])
+    client.append(table, rows)
+    with client.snapshot(table) as snapshot:
+        chain = " OR ".join(f"k = {3 * n}" for n in range(terms))
+        assert snapshot.duckdb().sql(f"SELECT count(*) FROM {table} WHERE {chain}").fetchall() == [(terms,)]

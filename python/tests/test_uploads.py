@@ -24,6 +24,7 @@ import pytest
 from test_ranges import Gateway, serving
 from test_retrying import skip_body
 
+import tamp
 from tamp import _store, _uploads
 
 Fault = Callable[[Gateway, int], int | None]
@@ -199,8 +200,9 @@ def test_what_a_filesystem_of_another_kind_may_have_repeated_is_committed_as_a_c
     assert first == second != committed
 
 
-def test_known_bug_a_filesystem_of_another_kind_that_alone_has_keys_repeats_an_upload_under_its_key(
-    monkeypatch: pytest.MonkeyPatch,
+@pytest.mark.parametrize("server", ["MinIO", "nginx", "VERSITYGW"])
+def test_what_cannot_be_copied_is_committed_only_where_a_repeat_does_no_harm(
+    server: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     def without_keys_elsewhere(s3fs: LikeS3fs) -> Any:
         for name in "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY":
@@ -208,5 +210,6 @@ def test_known_bug_a_filesystem_of_another_kind_that_alone_has_keys_repeats_an_u
         monkeypatch.setenv("AWS_SHARED_CREDENTIALS_FILE", "/nonexistent")
         return of_another_kind(s3fs)
 
-    first, second = keys_written_through(without_keys_elsewhere, monkeypatch)
-    assert first == second
+    monkeypatch.setattr(Gateway, "version_string", lambda _: server)
+    with contextlib.nullcontext() if server == "VERSITYGW" else pytest.raises(tamp.Error, match="a safe copy"):
+        assert keys_written_through(without_keys_elsewhere, monkeypatch) == ["/b/t/1-a"] * 2

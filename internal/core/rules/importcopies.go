@@ -33,8 +33,24 @@ func WithoutTry(copies, path string) string {
 	return copies + original
 }
 
+// OriginalOfCopy returns the path that a copy was made of, whichever cluster and table it was made for.
+func OriginalOfCopy(path string) (original string, isCopy bool) {
+	for rest := path; ; {
+		var found bool
+		if _, rest, found = strings.Cut(rest, copiesSuffix); !found {
+			return "", false
+		}
+		table, below, _ := strings.Cut(rest, "/")
+		if original := WithoutTry("", below); original != below && table != "" && strings.Trim(table, "0123456789") == "" {
+			return original, true
+		}
+	}
+}
+
+const copiesSuffix = "-imports/"
+
 // AllImportCopies returns the folder that has every table's ImportCopies.
-func AllImportCopies(root string) string { return root + "-imports/" }
+func AllImportCopies(root string) string { return root + copiesSuffix }
 
 // CommonFolder returns the longest folder that has two paths in it, with its final slash, or "".
 func CommonFolder(a, b string) string {

@@ -55,6 +55,9 @@ func fitDownsampling(table *tampv1.Table, req *tampv1.AlterTableRequest, cmd *wi
 		return err
 	}
 	after, err := before.WithCounts(req.Downsampling)
+	if err == nil && after != before && table.GetSpec().GetIceberg() != nil {
+		err = after.CheckIcebergAfter(before)
+	}
 	if err != nil {
 		return err
 	}

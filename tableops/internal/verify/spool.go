@@ -26,8 +26,10 @@ type spool struct {
 	err     error
 }
 
-func (s *spool) add(f *tampv1.File) {
-	_, err := protodelim.MarshalTo(&s.rest, f)
+// add keeps a file with the cell of its run.
+func (s *spool) add(run *tampv1.Run, f *tampv1.File) {
+	alone := &tampv1.Run{Partition: run.GetPartition(), Window: run.GetWindow(), WindowSeconds: run.GetWindowSeconds(), Files: []*tampv1.File{f}}
+	_, err := protodelim.MarshalTo(&s.rest, alone)
 	if s.fail(err); s.rest.Len() < spoolBytes || s.err != nil {
 		return
 	}
@@ -49,23 +51,24 @@ func (s *spool) fail(err error) {
 	}
 }
 
-func (s *spool) files(yield func(*tampv1.File) bool) {
+// runs yields one for each file.
+func (s *spool) runs(yield func(*tampv1.Run) bool) {
 	from := bufio.NewReader(io.MultiReader(io.NewSectionReader(s.file, 0, s.written), bytes.NewReader(s.rest.Bytes())))
 	for s.err == nil {
-		f := &tampv1.File{}
-		switch err := (protodelim.UnmarshalOptions{MaxSize: -1}).UnmarshalFrom(from, f); {
+		run := &tampv1.Run{}
+		switch err := (protodelim.UnmarshalOptions{MaxSize: -1}).UnmarshalFrom(from, run); {
 		case errors.Is(err, io.EOF):
 			return
 		case err != nil:
 			s.fail(err)
-		case !yield(f):
+		case !yield(run):
 			return
 		}
 	}
 }
 
 func (s *spool) sizes(yield func(string, uint64) bool) {
-	s.files(func(f *tampv1.File) bool { return yield(f.GetPath(), f.GetBytes()) })
+	s.runs(func(run *tampv1.Run) bool { return yield(run.Files[0].GetPath(), run.Files[0].GetBytes()) })
 }
 
 func (s *spool) close() {

@@ -16,7 +16,7 @@ func filledSpool(t *testing.T, folder string) *spool {
 	s := &spool{}
 	t.Cleanup(s.close)
 	for i := range spooledFiles {
-		s.add(&tampv1.File{Path: fmt.Sprint(i), Blob: make([]byte, 1000)})
+		s.add(nil, &tampv1.File{Path: fmt.Sprint(i), Blob: make([]byte, 1000)})
 	}
 	return s
 }

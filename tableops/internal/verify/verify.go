@@ -25,6 +25,7 @@ import (
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/format"
+	"github.com/quarrystone/tamp/format/parquet"
 	"github.com/quarrystone/tamp/internal/core/fileset"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/packname"
@@ -184,7 +185,7 @@ func (v *verifier) list(ctx context.Context, name string, files *spool, wanted f
 			for _, run := range part.GetRuns() {
 				for _, f := range run.GetFiles() {
 					if wanted(f) {
-						files.add(f)
+						files.add(run, f)
 					}
 				}
 			}
@@ -304,7 +305,8 @@ func (v *verifier) checkSizes(ctx context.Context, table string, files *spool) (
 		}
 	}
 	findings := map[string]Finding{}
-	return findings, v.checkEach(ctx, files, findings, func(ctx context.Context, f *tampv1.File) (*Finding, error) {
+	return findings, v.checkEach(ctx, files, findings, func(ctx context.Context, run *tampv1.Run) (*Finding, error) {
+		f := run.Files[0]
 		p := f.GetPath()
 		if in, packed := packname.Locate(p); packed {
 			return v.checkPacked(ctx, table, f, in)
@@ -342,8 +344,15 @@ func (v *verifier) readSize(ctx context.Context, f *tampv1.File) (int64, error) 
 
 // checkContents reads the files that are not yet known to be lost, and adds those that are damaged.
 func (v *verifier) checkContents(ctx context.Context, spec *tampv1.TableSpec, f format.Format, files *spool, suspects map[string]Finding) error {
-	return v.checkEach(ctx, files, suspects, func(ctx context.Context, file *tampv1.File) (*Finding, error) {
+	return v.checkEach(ctx, files, suspects, func(ctx context.Context, run *tampv1.Run) (*Finding, error) {
+		file := run.Files[0]
 		err := Contents(ctx, v.Store, f, spec, file)
+		if err == nil && spec.GetFormat() == parquet.Name {
+			data := worker.NewTask(&tampv1.Lease{Table: spec}, v.Store, nil).ReaderAt(ctx, file)
+			if err = parquet.CheckRun(ctx, spec, data, int64(file.GetBytes()), run); errors.Is(err, worker.ErrUnfit) {
+				return &Finding{Damaged, spec.GetName(), file.GetPath(), err.Error() + ". Filters miss those rows until you replace the cell by its own rows"}, nil
+			}
+		}
 		if bad, ok := errors.AsType[*worker.BadInputError](err); ok {
 			return &Finding{Damaged, spec.GetName(), file.GetPath(), bad.Err.Error()}, nil
 		}
@@ -352,8 +361,8 @@ func (v *verifier) checkContents(ctx context.Context, spec *tampv1.TableSpec, f 
 }
 
 // checkEach checks the files that are not yet known to be missing or damaged, a batch at a time, and adds what it finds to suspects.
-func (v *verifier) checkEach(ctx context.Context, files *spool, suspects map[string]Finding, check func(context.Context, *tampv1.File) (*Finding, error)) error {
-	batch := map[string]*tampv1.File{}
+func (v *verifier) checkEach(ctx context.Context, files *spool, suspects map[string]Finding, check func(context.Context, *tampv1.Run) (*Finding, error)) error {
+	batch := map[string]*tampv1.Run{}
 	flush := func() error {
 		found, err := v.each(ctx, slices.Collect(maps.Keys(batch)), func(ctx context.Context, p string) (*Finding, error) { return check(ctx, batch[p]) })
 		for _, finding := range found {
@@ -362,9 +371,10 @@ func (v *verifier) checkEach(ctx context.Context, files *spool, suspects map[str
 		clear(batch)
 		return err
 	}
-	for file := range files.files {
-		if known, suspect := suspects[file.GetPath()]; !suspect || known.Kind == Unlisted {
-			batch[file.GetPath()] = file
+	for run := range files.runs {
+		path := run.Files[0].GetPath()
+		if known, suspect := suspects[path]; !suspect || known.Kind == Unlisted {
+			batch[path] = run
 		}
 		if len(batch) == readAtOnce {
 			if err := flush(); err != nil {
