@@ -130,6 +130,8 @@ func (c *Client) planRestore(ctx context.Context, options InitOptions, genesis *
 		return err
 	}
 	genesis.RestoredFrom, genesis.Shards = plan.GetRestoredFrom(), uint32(len(plan.GetShards()))
+	// Only "tamp upgrade finish" may close the way back to the last release. A restore itself needs level 5, to wait out the old store lease.
+	genesis.Level = min(genesis.Level, max(plan.GetLevel(), wire.Level5))
 	if plan.GetStore() != nil {
 		genesis.Settings = proto.CloneOf(genesis.Settings)
 		genesis.Settings.Store = plan.GetStore()

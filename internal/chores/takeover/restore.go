@@ -127,6 +127,9 @@ func (o Operator) CheckRestore(ctx context.Context, req *tampv1.CheckRestoreRequ
 	}
 	if err == nil {
 		old := p.decidedRecord().GetSettings()
+		for _, s := range p.shards {
+			found.Level = max(found.Level, p.summaries[s.shard].record.GetLevel())
+		}
 		found.Store, found.DeleteDelayMs = withEncryptionOf(settings.GetStore(), old.GetStore()), old.GetDeleteDelayMs()
 	}
 	return found, err

@@ -537,6 +537,8 @@ type RestorePlan struct {
 	Store *Store `protobuf:"bytes,5,opt,name=store,proto3" json:"store,omitempty"`
 	// The old cluster's. A restore can go back to any time within this of the last state.
 	DeleteDelayMs uint64 `protobuf:"varint,900,opt,name=delete_delay_ms,json=deleteDelayMs,proto3" json:"delete_delay_ms,omitempty"`
+	// For the genesis: the highest level of the stored formats that the old cluster's history has.
+	Level         uint32 `protobuf:"varint,6,opt,name=level,proto3" json:"level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -609,6 +611,13 @@ func (x *RestorePlan) GetStore() *Store {
 func (x *RestorePlan) GetDeleteDelayMs() uint64 {
 	if x != nil {
 		return x.DeleteDelayMs
+	}
+	return 0
+}
+
+func (x *RestorePlan) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
 	}
 	return 0
 }
@@ -1043,14 +1052,15 @@ const file_proto_tamp_v1_recovery_proto_rawDesc = "" +
 	"\n" +
 	"at_unix_ms\x18\x03 \x01(\x03R\batUnixMs\x124\n" +
 	"\btakeover\x18\x04 \x01(\v2\x18.tamp.v1.TakeoverRequestR\btakeover\x12&\n" +
-	"\x0erefuse_running\x18\x84\a \x01(\bR\rrefuseRunning\"\xeb\x01\n" +
+	"\x0erefuse_running\x18\x84\a \x01(\bR\rrefuseRunning\"\x81\x02\n" +
 	"\vRestorePlan\x12#\n" +
 	"\rrestored_from\x18\x01 \x01(\tR\frestoredFrom\x12.\n" +
 	"\x06shards\x18\x02 \x03(\v2\x16.tamp.v1.ShardTakeoverR\x06shards\x12\x16\n" +
 	"\x06tables\x18\x03 \x01(\x04R\x06tables\x12 \n" +
 	"\vcredentials\x18\x04 \x03(\tR\vcredentials\x12$\n" +
 	"\x05store\x18\x05 \x01(\v2\x0e.tamp.v1.StoreR\x05store\x12'\n" +
-	"\x0fdelete_delay_ms\x18\x84\a \x01(\x04R\rdeleteDelayMs\"\xb4\x02\n" +
+	"\x0fdelete_delay_ms\x18\x84\a \x01(\x04R\rdeleteDelayMs\x12\x14\n" +
+	"\x05level\x18\x06 \x01(\rR\x05level\"\xb4\x02\n" +
 	"\x11CheckStoreRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12$\n" +
 	"\x05store\x18\x02 \x01(\v2\x0e.tamp.v1.StoreR\x05store\x12A\n" +

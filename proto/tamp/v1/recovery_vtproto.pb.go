@@ -581,6 +581,11 @@ func (m *RestorePlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.Level != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Level))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Store != nil {
 		size, err := m.Store.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1204,6 +1209,9 @@ func (m *RestorePlan) SizeVT() (n int) {
 	if m.Store != nil {
 		l = m.Store.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Level != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Level))
 	}
 	if m.DeleteDelayMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeleteDelayMs))
@@ -2792,6 +2800,25 @@ func (m *RestorePlan) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Level", wireType)
+			}
+			m.Level = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Level |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 900:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DeleteDelayMs", wireType)

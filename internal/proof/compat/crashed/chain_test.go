@@ -4,6 +4,9 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // Every disk is lost before the upgrade, so this release has only what the earlier one put in the store.
@@ -26,6 +29,13 @@ func TestEachReleasesChainRestores(t *testing.T) {
 				r.tamp("init", strings.Join(r.Addresses, ","), "--restore", source, "--store-endpoint", r.Endpoint, "--accept-data-loss", "--old-credentials", "keep")
 				r.wantTables(want)
 				r.wantCredentials()
+				// None of these histories is above level 5, so the sixth release can still have the cluster back.
+				r.awaitShards("a level", func(s *tampv1.ShardStatus) bool {
+					if s.GetLevel() > wire.Level5 {
+						t.Fatalf("the restore has raised shard %d to level %d", s.GetShard(), s.GetLevel())
+					}
+					return s.GetLevel() == wire.Level5
+				})
 				r.finishUpgrade()
 				must(t, r.put("unsure"))
 				r.tamp("backup", "create")
