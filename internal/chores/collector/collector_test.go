@@ -321,10 +321,8 @@ func TestOnlyClosedTokensLoseTheirMultipartUploads(t *testing.T) {
 	inWorld(t, func(w *world) {
 		open, closed := w.beginIngest("t"), w.beginIngest("t")
 		keep := []s3store.Multipart{{Path: open.prefix + "0", ID: "a"}, {Path: "someone/else", ID: "b"}}
-		// The first try at a file that was then uploaded again and committed.
-		retried := s3store.Multipart{Path: w.ingest("t", 1)[0], ID: "d"}
 		w.with(func() {
-			w.uploads = append(slices.Clone(keep), s3store.Multipart{Path: closed.prefix + "0", ID: "c"}, retried)
+			w.uploads = append(slices.Clone(keep), s3store.Multipart{Path: closed.prefix + "0", ID: "c"})
 		})
 		w.release(closed)
 		time.Sleep(3 * time.Second)

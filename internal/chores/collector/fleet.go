@@ -25,9 +25,11 @@ type openRound struct {
 	// read holds the paths that have been through the batch, and unsound why any path is not known to be sound.
 	read    map[string]bool
 	unsound map[string]error
-	// soundHeirs is the chore's, and outlasts its forgetting them.
+	// soundHeirs and soundKept are the chore's, and outlast its forgetting them.
 	soundHeirs  map[string]reading
+	soundKept   *keptReadings
 	heirsToRead map[string]reading
+	keptToRead  []*keptCopy
 }
 
 // begin hands a round's large outputs and heirs to the workers, if any offer to read them.
@@ -35,7 +37,8 @@ func (r *replaced) begin(ctx context.Context, store *site, round *Round) (*openR
 	if r.soundHeirs == nil || len(r.soundHeirs) > maxSoundHeirs {
 		r.soundHeirs = map[string]reading{}
 	}
-	o := &openRound{Round: round, began: r.env.Now(), store: store, soundHeirs: r.soundHeirs, read: map[string]bool{}, unsound: map[string]error{}}
+	r.soundKept = r.soundKept.asOf(r.env.Now())
+	o := &openRound{Round: round, began: r.env.Now(), store: store, soundHeirs: r.soundHeirs, soundKept: r.soundKept, read: map[string]bool{}, unsound: map[string]error{}}
 	if store == nil {
 		return o, nil
 	}
@@ -43,7 +46,7 @@ func (r *replaced) begin(ctx context.Context, store *site, round *Round) (*openR
 	if err := r.guard.Look(ctx, store.chain); err != nil {
 		return nil, err
 	}
-	o.heirsToRead = round.unreadHeirs(r.soundHeirs)
+	o.heirsToRead, o.keptToRead = round.unreadHeirs(r.soundHeirs), round.unreadKept(r.soundKept)
 	var outputs []checks.Output
 	posted := map[string]bool{}
 	post := func(rm *removal, f *tampv1.File) {
@@ -60,6 +63,13 @@ func (r *replaced) begin(ctx context.Context, store *site, round *Round) (*openR
 				if _, toRead := o.heirsToRead[f.Path]; toRead {
 					post(rm, f)
 				}
+			}
+		}
+	}
+	for _, shared := range o.keptToRead {
+		for _, f := range shared.files {
+			if shared.last.offered {
+				post(shared.last, f)
 			}
 		}
 	}

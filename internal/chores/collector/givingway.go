@@ -41,8 +41,9 @@ func (c *collector) deletesAreSlow() bool {
 
 // withoutDeleted leaves out the orphans that a slow store no longer has. A replaced file that was deleted after the sweep
 // listed it looks like an orphan, and such a store takes far longer to delete a key than to look it up.
+// Uploads in parts have no sizes, and are never left out.
 func (c *collector) withoutDeleted(ctx context.Context, store Store, seen *Seen, orphans []string) []string {
-	if len(orphans) <= fewOrphans || !c.deletesAreSlow() {
+	if len(orphans) <= fewOrphans || len(seen.sizes) == 0 || !c.deletesAreSlow() {
 		return orphans
 	}
 	listed := func(yield func(string, uint64) bool) {

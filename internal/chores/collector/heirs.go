@@ -21,16 +21,22 @@ type reading struct {
 	removals    uint64
 }
 
+func readingNow(rm *removal) reading { return reading{rm.table.Incarnation(), rm.table.Last()} }
+
+// counts reports whether the removal was already waiting at the reading.
+func (r reading) counts(rm *removal) bool {
+	return r.incarnation == rm.table.Incarnation() && r.removals >= rm.Number
+}
+
 // unreadHeirs returns, by path, those of a round's heirs whose bytes must be compared. One file may be an heir in many
 // rounds. An earlier reading counts for a removal that was waiting by then, unless that may be the last copy of its rows.
 func (r *Round) unreadHeirs(sound map[string]reading) map[string]reading {
 	unread := map[string]reading{}
 	for i := range r.removals {
 		rm := &r.removals[i]
-		now := reading{rm.table.Incarnation(), rm.table.Last()}
 		for _, f := range rm.Heirs() {
-			if last := sound[f.Path]; rm.LastCopy || last.incarnation != now.incarnation || last.removals < rm.Number {
-				unread[f.Path] = now
+			if rm.LastCopy || !sound[f.Path].counts(rm) {
+				unread[f.Path] = readingNow(rm)
 			}
 		}
 	}
@@ -45,9 +51,9 @@ func compareHeir(ctx context.Context, store Store, f *tampv1.File) error {
 	return compareSize(ctx, store, f)
 }
 
-// checkHeirs notes why each heir or tagged file that is not known to be sound is not.
+// checkHeirs notes why each heir or backup's copy that is not known to be sound is not.
 func (r *replaced) checkHeirs(ctx context.Context, o *openRound) error {
-	store, unsound, sized := o.store, o.unsound, o.each((*collect.Removal).Tagged)
+	store, unsound, sized := o.store, o.unsound, o.each((*collect.Removal).Spared)
 	var unread []*tampv1.File
 	isOutput := map[string]bool{}
 	for _, f := range o.Outputs() {
@@ -62,11 +68,15 @@ func (r *replaced) checkHeirs(ctx context.Context, o *openRound) error {
 			sized = append(sized, f)
 		}
 	}
+	for _, shared := range o.keptToRead {
+		unread = append(unread, slices.DeleteFunc(slices.Clone(shared.files), func(f *tampv1.File) bool { return o.read[f.Path] })...)
+	}
 	faults, err := r.checkFiles(ctx, store, unread, func(ctx context.Context, f *tampv1.File) error { return compareHeir(ctx, store, f) })
 	if err != nil {
 		return err
 	}
 	maps.Copy(unsound, faults)
+	o.soundKept.note(o.keptToRead, unsound)
 	for heir, now := range o.heirsToRead {
 		if o.soundHeirs[heir] = now; unsound[heir] != nil {
 			delete(o.soundHeirs, heir)

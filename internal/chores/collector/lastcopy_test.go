@@ -22,7 +22,7 @@ func (w *world) backupSteps(kinds ...wire.BackupStep_Kind) {
 func (w *world) replace(l held) (output string) {
 	output = w.put(l.prefix + "corrected")
 	table := w.info("t")
-	guard := &tampv1.Replacement{TableId: table.Id, Incarnation: table.Incarnation, Cells: &tampv1.Cells{}, Version: &table.Version, Read: []*tampv1.CellVersion{{}}}
+	guard := &tampv1.Replacement{TableId: table.Id, Incarnation: table.Incarnation, Cells: &tampv1.Cells{}, Version: &table.Version, RemoveRows: true, Read: []*tampv1.CellVersion{{}}}
 	w.look(func(c *catalog.Catalog) {
 		facts, _ := c.Reader().Table("t").Newest(catalog.Cell{})
 		guard.Read[0].Written = uint64(facts.Written)
@@ -153,22 +153,16 @@ func TestALaterBackupsCopyIsReadInThePlaceOfALargeCell(t *testing.T) {
 		liveMissing, firstFilesStay bool
 	}{
 		{name: "only the live file is damaged", liveDamaged: true},
-		{name: "only the copy is damaged", copyDamaged: true},
+		{name: "only the copy is damaged", copyDamaged: true, firstFilesStay: true},
 		{name: "the copy is lost, and the live file damaged", copyDamaged: true, liveDamaged: true, firstFilesStay: true},
 		{name: "the live file is missing", liveMissing: true, firstFilesStay: true},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
-				steps := func(id uint64, kinds ...wire.BackupStep_Kind) {
-					for _, kind := range kinds {
-						w.apply(&wire.Command{Op: &wire.Command_Backup{Backup: &wire.BackupStep{Kind: kind, Id: id, Request: id, WallMs: int64(id)}}})
-						w.settle()
-					}
-				}
 				first := w.ingest("t", 2)
-				steps(1, wire.BackupStep_KIND_BEGIN, wire.BackupStep_KIND_COMPLETE)
+				w.saveBackup(1)
 				kept := w.merge("t")
-				steps(2, wire.BackupStep_KIND_BEGIN, wire.BackupStep_KIND_COMPLETE)
+				w.saveBackup(2)
 				w.ingest("t", 10)
 				live := w.mergeInto("t", 1000)
 				time.Sleep(time.Minute)
@@ -184,7 +178,7 @@ func TestALaterBackupsCopyIsReadInThePlaceOfALargeCell(t *testing.T) {
 						delete(w.objects, kept)
 					}
 				})
-				steps(1, wire.BackupStep_KIND_DELETE, wire.BackupStep_KIND_RELEASE)
+				w.endBackup(1)
 				time.Sleep(time.Minute)
 				w.with(func() {
 					if _, stays := w.objects[first[0]]; stays != test.firstFilesStay {
@@ -192,7 +186,7 @@ func TestALaterBackupsCopyIsReadInThePlaceOfALargeCell(t *testing.T) {
 					}
 				})
 				// With no later backup, only the live file can vouch for the copy.
-				steps(2, wire.BackupStep_KIND_DELETE, wire.BackupStep_KIND_RELEASE)
+				w.endBackup(2)
 				time.Sleep(time.Minute)
 				w.with(func() {
 					if _, stays := w.objects[kept]; stays != (test.liveMissing || test.liveDamaged && !test.copyDamaged) {

@@ -99,7 +99,7 @@ func (r *Round) add(table *collect.Garbage, rm collect.Removal, desk *checks.Des
 	}
 	r.removals = append(r.removals, removal{Removal: rm, table: table, kept: rm.Claimed, offered: slots > 0})
 	r.files += max(1, len(rm.Paths)) // One of imported objects has no paths, and still costs its check.
-	r.files += (len(rm.Heirs()) + len(rm.Tagged())) / heirsPerFile
+	r.files += (len(rm.Heirs()) + len(rm.Spared())) / heirsPerFile
 }
 
 // tables returns the round's tables.
@@ -117,7 +117,7 @@ func (r *Round) mergedPerSecond() (files float64) {
 	for rest := r.removals; len(rest) > 0; {
 		merged, end := 0, 1
 		for ; end < len(rest) && rest[end].table == rest[0].table; end++ {
-			if rm := &rest[end]; len(rm.Outputs)+len(rm.Heirs())+len(rm.Tagged()) > 0 && !rm.Overwritten() {
+			if rm := &rest[end]; len(rm.Outputs)+len(rm.Heirs())+len(rm.KeptCopies()) > 0 && !rm.Overwritten() {
 				merged += len(rm.Paths)
 			}
 		}
@@ -195,9 +195,13 @@ func (r *Round) Deletable(unsound map[string]error) []string {
 }
 
 func (r *Round) keepInputsOf(unsound map[string]error) {
+	if len(unsound) == 0 {
+		return
+	}
+	r.keepForBackups(unsound)
 	for i := range r.removals {
 		rm := &r.removals[i]
-		for _, files := range [][]*tampv1.File{rm.Tagged(), rm.Heirs(), rm.Outputs} {
+		for _, files := range [][]*tampv1.File{rm.Spared(), rm.Heirs(), rm.Outputs} {
 			for _, f := range files {
 				if err := unsound[f.Path]; err != nil {
 					rm.kept = err

@@ -348,10 +348,12 @@ func (w *world) put(path string) string {
 }
 
 // commit makes each path a run of so many rows.
-func (w *world) commit(l held, rows uint64, paths ...string) {
+func (w *world) commit(l held, rows uint64, paths ...string) { w.commitIn(l, 0, rows, paths...) }
+
+func (w *world) commitIn(l held, window int64, rows uint64, paths ...string) {
 	req := &tampv1.CommitRequest{Token: l.token}
 	for _, path := range paths {
-		req.Runs = append(req.Runs, &tampv1.Run{Files: []*tampv1.File{{Path: path, Bytes: 100, Rows: rows, Checksum: new(uint32(soundChecksum))}}})
+		req.Runs = append(req.Runs, &tampv1.Run{Window: window, Files: []*tampv1.File{{Path: path, Bytes: 100, Rows: rows, Checksum: new(uint32(soundChecksum))}}})
 	}
 	w.apply(&wire.Command{Op: &wire.Command_Result{Result: rules.ResultOf(req)}})
 }

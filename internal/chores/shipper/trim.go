@@ -102,12 +102,21 @@ func (r *trimmer) delete(ctx context.Context, at site, decided chainstate.State,
 }
 
 // abortUploads ends the uploads of large links that earlier leaders left, which no listing of objects shows.
+// It spares one whose object is there, since in SeaweedFS the two can share their bytes.
 func (*trimmer) abortUploads(ctx context.Context, at site, settled chain.Name) error {
 	uploads, err := at.store.ListMultiparts(ctx, at.Prefix())
 	for _, upload := range uploads {
 		if name := chain.Name(strings.TrimPrefix(upload.Path, at.Prefix())); name.Valid() && name < settled {
-			err = cmp.Or(err, at.store.AbortMultipart(ctx, upload))
+			err = cmp.Or(err, abortUnlessStored(ctx, at.store, upload))
 		}
 	}
 	return err
+}
+
+func abortUnlessStored(ctx context.Context, store Store, upload s3store.Multipart) error {
+	listed, err := store.List(ctx, upload.Path, "")
+	if err != nil || len(listed) > 0 && listed[0].Path == upload.Path {
+		return err
+	}
+	return store.AbortMultipart(ctx, upload)
 }

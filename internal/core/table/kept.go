@@ -3,6 +3,7 @@ package table
 import (
 	"cmp"
 	"encoding/binary"
+	"iter"
 	"slices"
 	"sort"
 
@@ -50,6 +51,25 @@ func (f *KeptFiles) All(yield func(KeptRuns) bool) {
 		}
 	}
 	f.Recent.EachRuns(yield)
+}
+
+// NamedIn yields the records that one backup names. It does not read those of Recent that only older backups name.
+func (f *KeptFiles) NamedIn(backup uint64) iter.Seq[KeptRuns] {
+	return func(yield func(KeptRuns) bool) {
+		older := sort.Search(int(f.Recent.Len()), func(i int) bool {
+			for _, packed := range f.Recent.After(f.Recent.Dropped() + uint64(i)) {
+				return ParseKept(packed).Last >= backup
+			}
+			return true
+		})
+		for _, records := range []iter.Seq2[uint64, string]{f.Lingering.All, f.Recent.After(f.Recent.Dropped() + uint64(older))} {
+			for _, packed := range records {
+				if k := ParseKept(packed); k.First <= backup && backup <= k.Last && !yield(k) {
+					return
+				}
+			}
+		}
+	}
 }
 
 func (f *KeptFiles) Add(q *KeptQueue, k KeptRuns) {

@@ -25,10 +25,8 @@ type Garbage struct {
 	// The last record, up to the one that was searched last, that has a file of each token.
 	lastWaiting map[runstore.Origin]uint64
 	searched    uint64
-	// The kept files, from a token on.
-	tagged     *descent
-	taggedFrom uint64
-	kept       *keptFiles
+	// What each of the Holds keeps, once that has been asked.
+	backups []*backupCopy
 }
 
 // OpenGarbage returns a view of each table's garbage.
@@ -60,15 +58,19 @@ type Removal struct {
 	// The files between these and their heirs may be gone, so only a new reading shows that an heir is sound.
 	LastCopy bool
 
-	imported      []string
-	heirs, tagged []*tampv1.File
-	overwritten   bool
+	imported                  []string
+	heirs, spared, keptCopies []*tampv1.File
+	overwritten               bool
 }
 
-// Tagged returns the files that backups keep, and that may have rows which have left the table. Paths may go only if these have their sizes.
-func (r *Removal) Tagged() []*tampv1.File { return r.tagged }
+// KeptCopies returns the files that have left the table, and in which a backup may have the rows. Paths may go only if these are sound.
+// If two removals' results begin with the same pointer, the shorter is the start of the longer.
+func (r *Removal) KeptCopies() []*tampv1.File { return r.keptCopies }
 
-// Heirs returns the live files that may have the rows of outputs that have left the table, or a backup's copy of those rows. Paths may go only if these exist too.
+// Spared returns heirs that need only have their sizes, since a backup's copy of the rows is read in their place.
+func (r *Removal) Spared() []*tampv1.File { return r.spared }
+
+// Heirs returns the live files that may have the rows of outputs that have left the table. Paths may go only if these exist too.
 func (r *Removal) Heirs() []*tampv1.File { return r.heirs }
 
 // Overwritten reports whether a writer replaced the files' rows, so that the outputs are not a copy of them.
@@ -101,7 +103,7 @@ func (g *Garbage) DueAfter(last uint64) iter.Seq[Removal] {
 				return
 			}
 			removal := g.Removal(number, r)
-			if g.preferKeptCopies(&removal, r.By); !yield(removal) {
+			if g.spareLaterHeirs(&removal, r.By); !yield(removal) {
 				return
 			}
 		}
@@ -145,8 +147,8 @@ func (g *Garbage) Removal(number uint64, r garbage.Record) Removal {
 		removal.OutputsLeft, removal.heirs = true, g.nearHeirsOf(r.By)
 	}
 	removal.OutputsLeft = removal.OutputsLeft || removal.overwritten
-	if len(removal.Outputs)+len(removal.heirs) == 0 {
-		removal.tagged = g.taggedHeirsOf(r.By)
+	if removal.OutputsLeft || len(removal.Outputs) == 0 {
+		removal.keptCopies = g.keptCopiesOf(r.By)
 	}
 	if removal.OutputsLeft && (len(removal.heirs) == 0 || !g.allWaitAfter(number, r.By)) {
 		removal.LastCopy, removal.heirs = true, g.allHeirsOf(r.By)

@@ -114,30 +114,6 @@ func (g *Garbage) nearHeirsOf(by runstore.Successor) (heirs []*tampv1.File) {
 	return heirs
 }
 
-// taggedHeirsOf is for outputs whose rows have left the table. A backup may still need those, in the outputs or in any later file that it keeps.
-func (g *Garbage) taggedHeirsOf(by runstore.Successor) []*tampv1.File {
-	if by.From.Counter == 0 || by.At.Position == 0 && by.In == nil || g.Image.Kept().Files == 0 {
-		return nil
-	}
-	if g.tagged == nil || by.From.Counter < g.taggedFrom {
-		// Later removals mostly have later tokens, and each miss reads all the kept files again.
-		const slack = 1 << 24
-		g.taggedFrom = max(by.From.Counter, slack+1) - slack
-		var records strings.Builder
-		for k := range g.Image.Kept().All {
-			for from := range k.Files {
-				if _, packed := k.Parse(); from.Counter >= g.taggedFrom {
-					records.WriteString(packed)
-					break
-				}
-			}
-		}
-		g.tagged = &descent{record: records.String()}
-		g.unpack(g.tagged)
-	}
-	return g.tagged.files[:g.tagged.since(by.From.Counter)]
-}
-
 // since counts the files whose token is this one or a later one.
 func (d *descent) since(counter uint64) int {
 	return sort.Search(len(d.counters), func(i int) bool { return d.counters[i] < counter })

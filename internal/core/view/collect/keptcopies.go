@@ -1,7 +1,9 @@
 package collect
 
 import (
+	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/core/table"
@@ -9,40 +11,32 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// Files that a backup lets go may be the last copy of their rows, so another copy is read first. The live heirs are one, but
-// they are often the whole cell, which each hourly backup would then have read again. A later backup has another copy.
+// This file finds a backup's copy of a removal's rows.
 //
-// Say that the backup of 1:00 names a and b, which merge into c at 1:10. The backup of 2:00 names c, and at 9:00 the whole day
-// merges into z. When the first backup ends, a reading of c shows that a and b may go. Only when the last backup from before
-// 9:00 ends is z read. A backup names a whole state of the cell, so its files from c's token on have all the rows of a and b.
+// Say that a and b merge into c at 1:10, the backup of 2:00 names c, and c then leaves the table. If c is damaged, a and b are
+// the only sound copy of that backup's rows, whatever the table has now. So c is read before they go.
+//
+// The backup may instead name a later merge of c, and a dropped file's record does not say which cell it was in. So every file
+// that the backup keeps is read if its token is c's or a later one. Only the oldest backup from after the merge is looked at:
+// when that ends, its own files are checked against the next.
 
-// A keptFile has left its table, and stays for the backups from first to last.
-type keptFile struct {
-	*tampv1.File
-	counter, first, last uint64
+// A backupCopy has the files that one backup names and that have left the table, the latest token first.
+type backupCopy struct {
+	hold  *wire.BackupHold
+	files []runstore.File
+	// described has as many of them as have been asked for.
+	described []*tampv1.File
+	// latestIn has the latest token among those that were merged in each cell.
+	latestIn map[runstore.Cell]uint64
+	// unsummed is the latest token among those that have no checksum.
+	unsummed uint64
 }
 
-// keptFiles are a table's, by the cell that they were merged in. The others may have been in any.
-type keptFiles struct {
-	byCell map[runstore.Cell][]keptFile
-	others []keptFile
-}
-
-// preferKeptCopies has a backup's files read in the place of a removal's heirs, if that is at most half as much. The heirs must still have their sizes.
-// If such a file is not sound, the removal is held, and its next try reads the heirs.
-func (g *Garbage) preferKeptCopies(removal *Removal, by runstore.Successor) {
-	if !removal.LastCopy || g.Image.Kept().Files == 0 || by.At.Position == 0 {
-		return
+// nextBackup returns the oldest backup from after a successor's commit, or nil.
+func (g *Garbage) nextBackup(by runstore.Successor) *backupCopy {
+	if by.From.Counter == 0 || by.At.Position == 0 && by.In == nil {
+		return nil
 	}
-	copies := g.copiesInNextBackup(g.Image.SuccessorNow(by))
-	lacksChecksum := func(f *tampv1.File) bool { return f.Checksum == nil }
-	if len(copies) > 0 && !slices.ContainsFunc(copies, lacksChecksum) && 2*bytesOf(copies) <= bytesOf(removal.heirs) {
-		removal.heirs, removal.tagged = copies, slices.Concat(removal.tagged, removal.heirs)
-	}
-}
-
-// copiesInNextBackup returns the files, live or kept, that may have a successor's rows in the oldest backup from after its commit.
-func (g *Garbage) copiesInNextBackup(by runstore.Successor) (copies []*tampv1.File) {
 	next := slices.IndexFunc(g.Holds, func(h *wire.BackupHold) bool {
 		for token := range by.Tokens {
 			if !table.CommittedBefore(h, token.Counter) {
@@ -51,54 +45,77 @@ func (g *Garbage) copiesInNextBackup(by runstore.Successor) (copies []*tampv1.Fi
 		}
 		return true
 	})
-	// In a cell that was replaced or joined, a file of any token may have the rows.
-	if _, since := g.Image.HeirsSince(by); next < 0 || since == 0 {
+	if next < 0 {
 		return nil
 	}
-	hold, kept := g.Holds[next], g.keptByCell()
-	for _, files := range [][]keptFile{kept.byCell[by.At.Cell], kept.others} {
-		for _, f := range files {
-			if f.counter >= by.From.Counter && f.first <= hold.Number && hold.Number <= f.last {
-				copies = append(copies, f.File)
+	if g.backups == nil {
+		g.backups = make([]*backupCopy, len(g.Holds))
+	}
+	if g.backups[next] == nil {
+		g.backups[next] = g.copyIn(g.Holds[next])
+	}
+	return g.backups[next]
+}
+
+func (g *Garbage) copyIn(hold *wire.BackupHold) *backupCopy {
+	b := &backupCopy{hold: hold, latestIn: map[runstore.Cell]uint64{}}
+	for k := range g.Image.Kept().NamedIn(hold.Number) {
+		by, packed := k.Parse()
+		for run := range runstore.Each(packed) {
+			for f := range run.EachFile() {
+				b.files = append(b.files, *f)
+				if by.At.Position != 0 {
+					b.latestIn[by.At.Cell] = max(b.latestIn[by.At.Cell], f.Origin.Counter)
+				}
+				if !f.Has(runstore.HasChecksum) {
+					b.unsummed = max(b.unsummed, f.Origin.Counter)
+				}
 			}
 		}
 	}
+	slices.SortStableFunc(b.files, func(x, y runstore.File) int { return cmp.Compare(y.Origin.Counter, x.Origin.Counter) })
+	b.described = make([]*tampv1.File, 0, len(b.files))
+	return b
+}
+
+// keptCopiesOf returns the files that have left the table, and in which the next backup may have a successor's rows.
+func (g *Garbage) keptCopiesOf(by runstore.Successor) []*tampv1.File {
+	b := g.nextBackup(by)
+	if b == nil {
+		return nil
+	}
+	n := sort.Search(len(b.files), func(i int) bool { return b.files[i].Origin.Counter < by.From.Counter })
+	for len(b.described) < n {
+		b.described = append(b.described, g.describe(&b.files[len(b.described)]))
+	}
+	return b.described[:n]
+}
+
+// spareLaterHeirs has only those heirs of a removal read that the next backup names. The others must still have their sizes.
+//
+// The heirs are often the whole cell, which would be read again as each hourly backup ends. But a backup names a whole state
+// of the cell, so its files are a copy of the rows. If the day merges into z at 9:00, then z is read only when the last backup
+// from before 9:00 ends.
+func (g *Garbage) spareLaterHeirs(removal *Removal, by runstore.Successor) {
+	if !removal.LastCopy || len(removal.heirs) == 0 || by.At.Position == 0 {
+		return
+	}
+	by = g.Image.SuccessorNow(by)
+	b := g.nextBackup(by)
+	// In a cell that was replaced or joined, a file of any token may have the rows.
+	if _, since := g.Image.HeirsSince(by); b == nil || since == 0 || b.unsummed >= by.From.Counter {
+		return
+	}
+	var named []*tampv1.File
 	for _, run := range g.lineageOf(by.At.Cell).runs {
 		g.unpack(run)
 		for i, f := range run.files[:run.since(by.From.Counter)] {
-			if table.CommittedBefore(hold, run.counters[i]) {
-				copies = append(copies, f)
+			if table.CommittedBefore(b.hold, run.counters[i]) {
+				named = append(named, f)
 			}
 		}
 	}
-	return copies
-}
-
-func (g *Garbage) keptByCell() *keptFiles {
-	if g.kept != nil {
-		return g.kept
+	if len(named) > 0 || b.latestIn[by.At.Cell] >= by.From.Counter {
+		removal.heirs, removal.spared = named, removal.heirs
 	}
-	g.kept = &keptFiles{byCell: map[runstore.Cell][]keptFile{}}
-	for k := range g.Image.Kept().All {
-		by, packed := k.Parse()
-		var files []keptFile
-		for run := range runstore.Each(packed) {
-			for f := range run.EachFile() {
-				files = append(files, keptFile{g.describe(f), f.Origin.Counter, k.First, k.Last})
-			}
-		}
-		if by.At.Position == 0 {
-			g.kept.others = append(g.kept.others, files...)
-		} else {
-			g.kept.byCell[by.At.Cell] = append(g.kept.byCell[by.At.Cell], files...)
-		}
-	}
-	return g.kept
-}
-
-func bytesOf(files []*tampv1.File) (bytes uint64) {
-	for _, f := range files {
-		bytes += f.Bytes
-	}
-	return bytes
 }

@@ -1,0 +1,147 @@
+package collector
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/wire"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
+)
+
+func (w *world) stepBackup(id uint64, kinds ...wire.BackupStep_Kind) {
+	for _, kind := range kinds {
+		w.apply(&wire.Command{Op: &wire.Command_Backup{Backup: &wire.BackupStep{Kind: kind, Id: id, Request: id, WallMs: int64(id)}}})
+		w.settle()
+	}
+}
+
+func (w *world) saveBackup(id uint64) {
+	w.stepBackup(id, wire.BackupStep_KIND_BEGIN, wire.BackupStep_KIND_COMPLETE)
+}
+
+func (w *world) endBackup(id uint64) {
+	w.stepBackup(id, wire.BackupStep_KIND_DELETE, wire.BackupStep_KIND_RELEASE)
+}
+
+func (w *world) dropRows(table string) {
+	id := w.info(table).Id
+	w.apply(&wire.Command{Op: &wire.Command_AlterTable{AlterTable: &tampv1.AlterTableRequest{Table: table, Drop: &tampv1.Cells{}}}})
+	w.apply(&wire.Command{Op: &wire.Command_Tidy{Tidy: id}})
+}
+
+func (w *world) has(path string) (found bool) {
+	w.with(func() { _, found = w.objects[path] })
+	return found
+}
+
+func TestInputsStayWhileABackupsCopyOfTheirRowsIsUnsound(t *testing.T) {
+	afterwards := map[string]func(*world){
+		"dropped":                   func(w *world) { w.dropRows("t") },
+		"dropped and written again": func(w *world) { w.dropRows("t"); w.ingest("t", 2); w.merge("t") },
+		"merged":                    func(w *world) { w.ingest("t", 1); w.merge("t") },
+		"replaced":                  func(w *world) { w.replace(w.beginIngest("t")) },
+	}
+	for name, leave := range afterwards {
+		for _, fault := range []string{"missing", "damaged"} {
+			for merges := 1; merges <= 2; merges++ {
+				t.Run(fmt.Sprint(name, "/", fault, "/", merges), func(t *testing.T) {
+					inWorld(t, func(w *world) {
+						first := w.ingest("t", 2)
+						w.saveBackup(1)
+						kept := w.merge("t")
+						if merges == 2 {
+							w.ingest("t", 1)
+							kept = w.merge("t")
+						}
+						w.saveBackup(2)
+						leave(w)
+						time.Sleep(time.Minute)
+						w.with(func() {
+							if w.damaged = kept; fault == "missing" {
+								delete(w.objects, kept)
+							}
+						})
+						w.endBackup(1)
+						time.Sleep(time.Minute)
+						w.wantGarbage("t", 2, 2)
+						w.endBackup(2)
+						if time.Sleep(time.Minute); w.has(first[0]) {
+							w.Error("the inputs outlast the backup")
+						}
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestGarbageGoesInLinearTimeWhenABackupOfDroppedRowsEnds(t *testing.T) {
+	const jobs = 12_000
+	inWorld(t, func(w *world) {
+		for window := range int64(jobs) {
+			l := w.beginIngest("t")
+			w.commitIn(l, -window, 1, w.put(l.prefix+"a"), w.put(l.prefix+"b"))
+		}
+		w.saveBackup(1)
+		var grants []*wire.Grant
+		w.look(func(c *catalog.Catalog) {
+			var positions []uint64
+			for run := range c.Reader().Table("t").Runs {
+				if positions = append(positions, uint64(run.Position)); len(positions) == 2 {
+					grant := &wire.Grant{Table: uint64(c.Reader().Table("t").ID()), Session: 1, Call: uint64(len(grants) + 1), Window: run.Window, Positions: positions}
+					grants, positions = append(grants, grant), nil
+				}
+			}
+		})
+		for _, grant := range grants {
+			l := heldOf(w.apply(&wire.Command{Op: &wire.Command_Grant{Grant: grant}}))
+			w.commitIn(l, grant.Window, 2, w.put(l.prefix+"out"))
+		}
+		w.saveBackup(2)
+		w.dropRows("t")
+		for range jobs / 100 {
+			w.apply(&wire.Command{Op: &wire.Command_Tidy{Tidy: w.info("t").Id}})
+		}
+		w.endBackup(1)
+		for range jobs / 100 {
+			w.stepBackup(1, wire.BackupStep_KIND_RELEASE)
+		}
+		if requests := w.requestsIn(20 * time.Second); requests > jobs+500 {
+			w.Errorf("the inputs of %d jobs took %d requests", jobs, requests)
+		}
+		w.wantGarbage("t", 0, 0)
+		w.with(func() {
+			if len(w.objects) != jobs {
+				w.Errorf("%d objects are left", len(w.objects))
+			}
+		})
+	})
+}
+
+func TestAnUploadIsAbortedOnlyOnceNothingNeedsItsPath(t *testing.T) {
+	inWorld(t, func(w *world) {
+		kept := w.ingest("t", 1)[0]
+		w.saveBackup(1)
+		garbage := w.ingest("t", 1)[0]
+		w.with(func() { w.locked = garbage })
+		uploads := []s3store.Multipart{{Path: kept}, {Path: garbage}, {Path: w.merge("t")}}
+		w.with(func() { w.uploads = slices.Clone(uploads) })
+		wantUploads := func(want []s3store.Multipart) {
+			w.release(w.beginIngest("t"))
+			time.Sleep(2 * time.Minute)
+			w.with(func() {
+				if !slices.Equal(w.uploads, want) {
+					w.Errorf("uploads left: %v, want %v", w.uploads, want)
+				}
+			})
+		}
+		wantUploads(uploads)
+		w.with(func() { w.locked = "" })
+		w.endBackup(1)
+		wantUploads(uploads[2:])
+	})
+}
