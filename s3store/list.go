@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/packname"
@@ -86,29 +88,54 @@ func (s *Store) confirmAbsent(ctx context.Context, path string) error {
 
 // List returns, in order, up to PageSize objects under prefix whose paths sort after the given one.
 // A page of fewer is the last.
-func (s *Store) List(ctx context.Context, prefix, after string) ([]Entry, error) {
+//
+// If prefix has subfolders that were just emptied, some stores leave out other objects too. Where that would matter, use Walk.
+func (s *Store) List(ctx context.Context, prefix, after string) (entries []Entry, _ error) {
+	for {
+		page, more, err := s.listChildren(ctx, prefix, after, "")
+		if err != nil {
+			return nil, err
+		}
+		isNested := false
+		for _, c := range page {
+			entries, after = append(entries, c.Entry), c.Path
+			isNested = isNested || strings.Contains(strings.TrimPrefix(c.Path, prefix), "/")
+		}
+		// Such a store may call a short page the last, so it is asked until it has nothing more.
+		if more || len(entries) >= PageSize || !isNested || s.traits.listsTrees.Load() {
+			return entries[:min(len(entries), PageSize)], nil
+		}
+	}
+}
+
+// listChildren returns a page, and whether more may follow. Only a delimiter gives subfolders. Without one, such a page is full.
+func (s *Store) listChildren(ctx context.Context, prefix, after, delimiter string) (children []child, more bool, _ error) {
 	type listing struct {
 		// It is a pointer so that some other document cannot pass for an empty listing.
 		IsTruncated           *bool
 		NextContinuationToken string
 		EncodingType          string
 		Contents              []Entry
+		CommonPrefixes        []struct{ Prefix string }
 	}
 	// XML cannot carry every key, so the server is asked to escape them.
 	query := url.Values{"list-type": {"2"}, "prefix": {prefix}, "encoding-type": {"url"}}
 	if after != "" {
 		query.Set("start-after", after)
 	}
+	if delimiter != "" {
+		query.Set("delimiter", delimiter)
+	}
 	// A server may send short or empty answers for minutes, as S3 does while it passes over delete markers.
 	// Each has a time limit and retries of its own.
-	var entries []Entry
 	for {
 		var page listing
 		err := s.do(ctx, call{verb: "listing", path: prefix}, func(ctx context.Context) error {
-			began, keys := time.Now(), min(PageSize-len(entries), s.pageSizer.keys())
+			began, keys := time.Now(), min(PageSize-len(children), s.pageSizer.keys())
 			query.Set("max-keys", strconv.Itoa(keys))
 			page = listing{}
-			err := s.getInto(ctx, &page, query)
+			// A late copy of this request may still read its query when the next is made.
+			err := s.getInto(ctx, &page, maps.Clone(query))
 			// A quick answer with few keys says nothing of a full page.
 			if took := time.Since(began); took > s.timeout/batchShareOfTimeout || len(page.Contents) == keys {
 				s.pageSizer.observe(keys, took, s.timeout)
@@ -116,21 +143,27 @@ func (s *Store) List(ctx context.Context, prefix, after string) ([]Entry, error)
 			return err
 		})
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
-		for _, entry := range page.Contents {
+		objects := len(page.Contents)
+		for _, folder := range page.CommonPrefixes {
+			page.Contents = append(page.Contents, Entry{Path: folder.Prefix})
+		}
+		for i, entry := range page.Contents {
 			if entry.Path, err = s.unescape(page.EncodingType, entry.Path); err != nil {
-				return nil, err
+				return nil, false, err
 			}
-			entries = append(entries, entry)
+			if i < objects || len(entry.Path) > len(prefix) {
+				children = append(children, child{entry, i >= objects})
+			}
 		}
 		switch next := page.NextContinuationToken; {
-		case len(entries) >= PageSize:
-			return entries[:PageSize], nil
 		case page.IsTruncated != nil && !*page.IsTruncated:
-			return entries, nil
+			return children, false, nil
+		case len(children) >= PageSize, len(page.CommonPrefixes) > 1:
+			return children, true, nil
 		case next == "" || next == query.Get("continuation-token"):
-			return nil, fmt.Errorf("listing %s in %s: the answer says neither that it is the last nor how to go on", prefix, s.name)
+			return nil, false, fmt.Errorf("listing %s in %s: the answer says neither that it is the last nor how to go on", prefix, s.name)
 		default:
 			query.Set("continuation-token", next)
 		}
@@ -161,23 +194,4 @@ func getDocument[T any](ctx context.Context, s *Store, c call, query url.Values)
 // getInto makes one try at a question of the bucket.
 func (s *Store) getInto(ctx context.Context, document any, query url.Values) error {
 	return s.send(ctx, request{method: http.MethodGet, query: query}, func(answer *http.Response) error { return readDocument(answer, document) })
-}
-
-// Walk visits every object under prefix, in order.
-func (s *Store) Walk(ctx context.Context, prefix string, visit func(Entry)) error {
-	return s.WalkAfter(ctx, prefix, "", visit)
-}
-
-// WalkAfter is Walk for the objects whose paths sort after the given one.
-func (s *Store) WalkAfter(ctx context.Context, prefix, after string, visit func(Entry)) error {
-	for {
-		page, err := s.List(ctx, prefix, after)
-		for _, object := range page {
-			visit(object)
-			after = object.Path
-		}
-		if err != nil || len(page) < PageSize {
-			return err
-		}
-	}
 }

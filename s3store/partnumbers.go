@@ -2,6 +2,7 @@ package s3store
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -42,12 +43,17 @@ func (n numbering) number(part, try int) int {
 type serverTraits struct {
 	isAmazon, mayBeMinIO  atomic.Bool
 	tookGaps, refusedGaps atomic.Bool
+	// listsTrees is set if the server is known to list nested folders in full: see walk.go.
+	listsTrees atomic.Bool
 }
 
 func (t *serverTraits) learnFrom(answer *http.Response) {
 	server := answer.Header["Server"]
 	if is := len(server) > 0 && server[0] == "AmazonS3"; is != t.isAmazon.Load() {
 		t.isAmazon.Store(is)
+	}
+	if lists := len(server) > 0 && slices.Contains([]string{"AmazonS3", "MinIO", "VERSITYGW"}, server[0]); lists != t.listsTrees.Load() {
+		t.listsTrees.Store(lists)
 	}
 }
 

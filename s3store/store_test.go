@@ -51,6 +51,7 @@ func testServer(t *testing.T, config *tampv1.Store) {
 		"ranges":                             testRanges,
 		"a missing bucket is no missing key": testMissingBucket,
 		"pages":                              testPages,
+		"a walk by folder":                   testWalkByFolder,
 		"multipart":                          testMultipart,
 		"abandoned uploads":                  testAbandonedUploads,
 		"writes beside deletes":              testWritesBesideDeletes,
