@@ -32,9 +32,12 @@ type hedges struct {
 }
 
 // open is send for a caller that reads the answer's body itself, and closes it. Only a read is ever sent twice at once.
-func (s *Store) open(ctx context.Context, r request) (*http.Response, error) {
+func (s *Store) open(ctx context.Context, r request) (_ *http.Response, err error) {
 	kind, limited := r.kind(), hedge.LimitOf(ctx) != 0
 	isRead := kind == getRequest || kind == headRequest || kind == listRequest && limited
+	if isRead {
+		defer func(sent time.Time) { s.background.noteRead(sent, err == nil) }(time.Now())
+	}
 	if !isRead || !s.mayHedge(ctx, reads, r.path) {
 		return s.openOnce(ctx, r)
 	}

@@ -43,8 +43,12 @@ func Chores[S Store](env chores.Env, cfg shipper.Config, genesis *tampv1.Genesis
 	open func(*tampv1.Store) (S, error), log *slog.Logger,
 ) []chores.Chore {
 	openForBackups := func(config *tampv1.Store) (backup.Store, error) { return open(config) }
-	openForCollector := func(config *tampv1.Store) (collector.Store, error) { return open(config) }
-	erase := erasure.Chore(env, genesis, id, shard, func(config *tampv1.Store) (erasure.Store, error) { return open(config) })
+	openInBackground := func(config *tampv1.Store) (Store, error) {
+		store, err := open(config)
+		return background{store}, err
+	}
+	openForCollector := func(config *tampv1.Store) (collector.Store, error) { return openInBackground(config) }
+	erase := erasure.Chore(env, genesis, id, shard, func(config *tampv1.Store) (erasure.Store, error) { return openInBackground(config) })
 	operator := takeover.Operator{Env: env, Genesis: genesis, Cluster: shard, Open: func(config *tampv1.Store) (takeover.Store, error) { return open(config) }}
 	cfg.FilesAreThere = func(ctx context.Context) error { return operator.FilesAreThere(ctx, shard) }
 	cfg.StoreIsNotLeft = func(ctx context.Context) error { return operator.StoreIsNotLeft(ctx, shard) }

@@ -1,0 +1,21 @@
+# One budget for a node's background requests
+
+**The problem.** The collector's limits were for each shard: 128 reads and 4 deletes. With 24 shards that is 3,072 reads in a store's queue. At 200 requests a second a look waited 15 s, and [the store lease ended](bugs/the-collector-swamped-a-slow-store.md).
+A store has no priorities, so the only way to let a look pass is to keep the queue in Tamp's own process.
+
+| Option | Outcome |
+| --- | --- |
+| A fixed limit for each node | Not built. 32 would keep a store of 200 a second at half a second, and would hold one that is 30 ms away to 1,000 reads a second for each node. |
+| Stop background work while a look is late | Not built. The look is then already behind the queue, and the queue comes back when it has passed. |
+| Judge by every request's time | Not built. A batch of deletes is sized to take nearly 4 s in an idle store, so deleting would throttle itself. |
+| A limit that follows the time of reads and looks | Chosen. |
+
+**The rule.** The limit starts at 64. It grows by a half for each request that ends while others wait, if the latest read was prompt. A read is late at twice the best time plus half a second, and then cuts the limit in proportion, by at least 30%. The bounds are 4 and 256.
+The upper bound is what a store that suddenly slows must absorb: three nodes' 768 requests take 4 s at 200 a second.
+
+**Where it is.** In `s3store`, around each try, so that a request holds no place while it pauses, and the many requests of one `Delete` each count. A delete that has waited for its place looks at the chain again first.
+The mark that a request is in the background is set by a wrapper of the store, since the collector makes its looks under the same context as its reads.
+
+**Figures.** In simulated time, three nodes that each want 1,024 reads in flight use over 90% of stores of 50, 200, 1,000 and 4,000 requests a second, and no look waits over a second (`TestBackgroundReadsFillAStoreButNotItsQueue`).
+
+**Left out.** Workers' requests, including their checks of large outputs, are bounded only by their slots. Nodes do not share out the store: each sees the same queue, and backs off by itself.
