@@ -80,7 +80,7 @@ func TestInputsStayWhileABackupsCopyOfTheirRowsIsUnsound(t *testing.T) {
 }
 
 func TestGarbageGoesInLinearTimeWhenABackupOfDroppedRowsEnds(t *testing.T) {
-	const jobs = 12_000
+	const jobs = 5000
 	inWorld(t, func(w *world) {
 		for window := range int64(jobs) {
 			l := w.beginIngest("t")
@@ -115,8 +115,8 @@ func TestGarbageGoesInLinearTimeWhenABackupOfDroppedRowsEnds(t *testing.T) {
 		}
 		w.wantGarbage("t", 0, 0)
 		w.with(func() {
-			if len(w.objects) != jobs {
-				w.Errorf("%d objects are left", len(w.objects))
+			if len(w.objects) != jobs || w.listed > 3*jobs {
+				w.Errorf("%d objects are left, and %d were listed", len(w.objects), w.listed)
 			}
 		})
 	})

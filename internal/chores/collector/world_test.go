@@ -34,7 +34,9 @@ type bucket struct {
 	objects  map[string]int64
 	uploads  []s3store.Multipart
 	requests int
-	down     bool
+	// listed counts the objects that listings have given.
+	listed int
+	down   bool
 	// Paths with this prefix cannot be deleted.
 	locked string
 	// Paths with this prefix cannot be asked for.
@@ -123,6 +125,7 @@ func (b *bucket) List(_ context.Context, prefix, after string) (page []s3store.E
 				page = append(page, s3store.Entry{Path: path, Bytes: b.objects[path]})
 			}
 		}
+		b.listed += len(page)
 	})
 	return page, err
 }
