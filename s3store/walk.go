@@ -80,24 +80,31 @@ func (s *Store) listFolder(ctx context.Context, prefix, after string) (folderPag
 	return page, err
 }
 
-// walkFolder visits what is in and below a page and those that follow it.
-func (s *Store) walkFolder(ctx context.Context, page folderPage, after string, visit func(Entry)) (err error) {
-	for visited := map[string]bool{}; ; {
-		children := slices.DeleteFunc(page.children, func(c child) bool {
-			return visited[c.Path] || c.Path <= after && (!c.isFolder || !strings.HasPrefix(after, c.Path))
-		})
-		for some := range slices.Chunk(children, foldersAtOnce) {
-			if err := s.walkChildren(ctx, some, after, visit); err != nil {
-				return err
-			}
-		}
-		if page.next == "" {
-			return nil
-		}
+// WalkChildren visits the objects that are directly in a folder, and its subfolders. A subfolder's path ends with a slash.
+func (s *Store) WalkChildren(ctx context.Context, folder string, visit func(path string)) error {
+	first, err := s.listFolder(ctx, folder, "")
+	if err != nil {
+		return err
+	}
+	return s.eachPage(ctx, first, func(children []child) error {
 		for _, c := range children {
-			if c.Path > page.next {
-				visited[c.Path] = true
+			visit(c.Path)
+		}
+		return nil
+	})
+}
+
+// eachPage takes the children of a page and of those that follow it, once each.
+func (s *Store) eachPage(ctx context.Context, page folderPage, take func([]child) error) (err error) {
+	for taken := map[string]bool{}; ; {
+		children := slices.DeleteFunc(page.children, func(c child) bool { return taken[c.Path] })
+		for _, c := range children {
+			if page.next != "" && c.Path > page.next {
+				taken[c.Path] = true
 			}
+		}
+		if err := take(children); err != nil || page.next == "" {
+			return err
 		}
 		if page, err = s.listFolder(ctx, page.prefix, page.next); err != nil {
 			return err
@@ -105,7 +112,20 @@ func (s *Store) walkFolder(ctx context.Context, page folderPage, after string, v
 	}
 }
 
-func (s *Store) walkChildren(ctx context.Context, children []child, after string, visit func(Entry)) error {
+// walkFolder visits what is in and below a folder, given its first page.
+func (s *Store) walkFolder(ctx context.Context, first folderPage, after string, visit func(Entry)) error {
+	isPassed := func(c child) bool { return c.Path <= after && (!c.isFolder || !strings.HasPrefix(after, c.Path)) }
+	return s.eachPage(ctx, first, func(children []child) error {
+		for some := range slices.Chunk(slices.DeleteFunc(children, isPassed), foldersAtOnce) {
+			if err := s.walkBelow(ctx, some, after, visit); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (s *Store) walkBelow(ctx context.Context, children []child, after string, visit func(Entry)) error {
 	var listings errgroup.Group
 	pages := make([]folderPage, len(children))
 	for i, c := range children {

@@ -596,7 +596,9 @@ type SavedDeletion struct {
 	// From level 5: set once its files have gone, and a purge has begun.
 	Erasure *Erasure `protobuf:"bytes,700,opt,name=erasure,proto3" json:"erasure,omitempty"`
 	// From level 5, once it is done: a pack may have its rows if the pack's first token is no later than this.
-	PacksThrough  uint64 `protobuf:"varint,900,opt,name=packs_through,json=packsThrough,proto3" json:"packs_through,omitempty"`
+	PacksThrough uint64 `protobuf:"varint,900,opt,name=packs_through,json=packsThrough,proto3" json:"packs_through,omitempty"`
+	// From level 6, once it is done: the number of the table's last edition then, or 0. No later one has its rows.
+	LastEdition   *int64 `protobuf:"varint,740,opt,name=last_edition,json=lastEdition,proto3,oneof" json:"last_edition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -715,6 +717,13 @@ func (x *SavedDeletion) GetPacksThrough() uint64 {
 	return 0
 }
 
+func (x *SavedDeletion) GetLastEdition() int64 {
+	if x != nil && x.LastEdition != nil {
+		return *x.LastEdition
+	}
+	return 0
+}
+
 var File_internal_wire_deletion_proto protoreflect.FileDescriptor
 
 const file_internal_wire_deletion_proto_rawDesc = "" +
@@ -766,7 +775,7 @@ const file_internal_wire_deletion_proto_rawDesc = "" +
 	"\x03all\x18\x01 \x03(\v2\x0f.tamp.wire.CopyR\x03all\"M\n" +
 	"\x04Copy\x12(\n" +
 	"\x05shown\x18\x01 \x01(\v2\x12.tamp.v1.TableCopyR\x05shown\x12\x1b\n" +
-	"\tlast_hold\x18\x02 \x01(\x04R\blastHold\"\xa7\x03\n" +
+	"\tlast_hold\x18\x02 \x01(\x04R\blastHold\"\xe1\x03\n" +
 	"\rSavedDeletion\x12'\n" +
 	"\x05shown\x18\x01 \x01(\v2\x11.tamp.v1.DeletionR\x05shown\x12*\n" +
 	"\x06filter\x18\x02 \x01(\v2\x12.tamp.v1.RowFilterR\x06filter\x12(\n" +
@@ -779,7 +788,9 @@ const file_internal_wire_deletion_proto_rawDesc = "" +
 	"\x06sweeps\x18\x14 \x01(\bR\x06sweeps\x12\x18\n" +
 	"\aordered\x18\x15 \x01(\bR\aordered\x12-\n" +
 	"\aerasure\x18\xbc\x05 \x01(\v2\x12.tamp.wire.ErasureR\aerasure\x12$\n" +
-	"\rpacks_through\x18\x84\a \x01(\x04R\fpacksThroughB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
+	"\rpacks_through\x18\x84\a \x01(\x04R\fpacksThrough\x12'\n" +
+	"\flast_edition\x18\xe4\x05 \x01(\x03H\x00R\vlastEdition\x88\x01\x01B\x0f\n" +
+	"\r_last_editionB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_deletion_proto_rawDescOnce sync.Once
@@ -837,6 +848,7 @@ func file_internal_wire_deletion_proto_init() {
 		return
 	}
 	file_internal_wire_erasure_proto_init()
+	file_internal_wire_deletion_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

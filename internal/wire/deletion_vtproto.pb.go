@@ -612,6 +612,13 @@ func (m *SavedDeletion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.LastEdition != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.LastEdition))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Erasure != nil {
 		size, err := m.Erasure.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1011,6 +1018,9 @@ func (m *SavedDeletion) SizeVT() (n int) {
 	if m.Erasure != nil {
 		l = m.Erasure.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LastEdition != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.LastEdition))
 	}
 	if m.PacksThrough != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PacksThrough))
@@ -2561,6 +2571,26 @@ func (m *SavedDeletion) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 740:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastEdition", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LastEdition = &v
 		case 900:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PacksThrough", wireType)

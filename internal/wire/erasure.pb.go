@@ -158,7 +158,9 @@ type Erasure struct {
 	// The shard's mark of its store when the store was last searched, or 0.
 	SearchedIn uint64 `protobuf:"fixed64,3,opt,name=searched_in,json=searchedIn,proto3" json:"searched_in,omitempty"`
 	// What that search found which may still have the rows, or nothing.
-	Found         string `protobuf:"bytes,4,opt,name=found,proto3" json:"found,omitempty"`
+	Found string `protobuf:"bytes,4,opt,name=found,proto3" json:"found,omitempty"`
+	// From level 6: the tables that this one was restored from, and that still existed at the purge.
+	LivingSources []uint64 `protobuf:"varint,740,rep,packed,name=living_sources,json=livingSources,proto3" json:"living_sources,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -219,6 +221,13 @@ func (x *Erasure) GetFound() string {
 		return x.Found
 	}
 	return ""
+}
+
+func (x *Erasure) GetLivingSources() []uint64 {
+	if x != nil {
+		return x.LivingSources
+	}
+	return nil
 }
 
 type ShardPurge struct {
@@ -449,7 +458,9 @@ type PurgedTable struct {
 	// Those of the deletions.
 	Requests []uint64 `protobuf:"fixed64,2,rep,packed,name=requests,proto3" json:"requests,omitempty"`
 	// The purges that other shards have begun for them.
-	Elsewhere     []*ShardPurge `protobuf:"bytes,3,rep,name=elsewhere,proto3" json:"elsewhere,omitempty"`
+	Elsewhere []*ShardPurge `protobuf:"bytes,3,rep,name=elsewhere,proto3" json:"elsewhere,omitempty"`
+	// From level 6, as in Erasure.
+	LivingSources []uint64 `protobuf:"varint,740,rep,packed,name=living_sources,json=livingSources,proto3" json:"living_sources,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -501,6 +512,13 @@ func (x *PurgedTable) GetRequests() []uint64 {
 func (x *PurgedTable) GetElsewhere() []*ShardPurge {
 	if x != nil {
 		return x.Elsewhere
+	}
+	return nil
+}
+
+func (x *PurgedTable) GetLivingSources() []uint64 {
+	if x != nil {
+		return x.LivingSources
 	}
 	return nil
 }
@@ -567,9 +585,11 @@ func (x *SearchResult) GetFound() string {
 }
 
 type ErasureOutcome struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Purges        *Purges                `protobuf:"bytes,1,opt,name=purges,proto3" json:"purges,omitempty"`
-	Remains       *v1.TableCopy          `protobuf:"bytes,2,opt,name=remains,proto3" json:"remains,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Purges  *Purges                `protobuf:"bytes,1,opt,name=purges,proto3" json:"purges,omitempty"`
+	Remains *v1.TableCopy          `protobuf:"bytes,2,opt,name=remains,proto3" json:"remains,omitempty"`
+	// From level 6, with remains: those under which the shard has issued tokens.
+	Incarnations  []uint32 `protobuf:"fixed32,740,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -618,6 +638,13 @@ func (x *ErasureOutcome) GetRemains() *v1.TableCopy {
 	return nil
 }
 
+func (x *ErasureOutcome) GetIncarnations() []uint32 {
+	if x != nil {
+		return x.Incarnations
+	}
+	return nil
+}
+
 var File_internal_wire_erasure_proto protoreflect.FileDescriptor
 
 const file_internal_wire_erasure_proto_rawDesc = "" +
@@ -630,13 +657,14 @@ const file_internal_wire_erasure_proto_rawDesc = "" +
 	"\fbucket_keeps\x18\x04 \x01(\tR\vbucketKeeps\";\n" +
 	"\x0fCleanCheckpoint\x12\x14\n" +
 	"\x05purge\x18\x01 \x01(\x04R\x05purge\x12\x12\n" +
-	"\x04link\x18\x02 \x01(\tR\x04link\"\x92\x01\n" +
+	"\x04link\x18\x02 \x01(\tR\x04link\"\xba\x01\n" +
 	"\aErasure\x12-\n" +
 	"\x06purges\x18\x01 \x03(\v2\x15.tamp.wire.ShardPurgeR\x06purges\x12!\n" +
 	"\flast_counter\x18\x02 \x01(\x04R\vlastCounter\x12\x1f\n" +
 	"\vsearched_in\x18\x03 \x01(\x06R\n" +
 	"searchedIn\x12\x14\n" +
-	"\x05found\x18\x04 \x01(\tR\x05found\":\n" +
+	"\x05found\x18\x04 \x01(\tR\x05found\x12&\n" +
+	"\x0eliving_sources\x18\xe4\x05 \x03(\x04R\rlivingSources\":\n" +
 	"\n" +
 	"ShardPurge\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
@@ -650,18 +678,20 @@ const file_internal_wire_erasure_proto_rawDesc = "" +
 	"\fbucket_keeps\x18\x05 \x01(\tH\x00R\vbucketKeepsB\x06\n" +
 	"\x04step\"7\n" +
 	"\x05Purge\x12.\n" +
-	"\x06tables\x18\x01 \x03(\v2\x16.tamp.wire.PurgedTableR\x06tables\"t\n" +
+	"\x06tables\x18\x01 \x03(\v2\x16.tamp.wire.PurgedTableR\x06tables\"\x9c\x01\n" +
 	"\vPurgedTable\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x1a\n" +
 	"\brequests\x18\x02 \x03(\x06R\brequests\x123\n" +
-	"\telsewhere\x18\x03 \x03(\v2\x15.tamp.wire.ShardPurgeR\telsewhere\"V\n" +
+	"\telsewhere\x18\x03 \x03(\v2\x15.tamp.wire.ShardPurgeR\telsewhere\x12&\n" +
+	"\x0eliving_sources\x18\xe4\x05 \x03(\x04R\rlivingSources\"V\n" +
 	"\fSearchResult\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x1a\n" +
 	"\brequests\x18\x02 \x03(\x06R\brequests\x12\x14\n" +
-	"\x05found\x18\x03 \x01(\tR\x05found\"i\n" +
+	"\x05found\x18\x03 \x01(\tR\x05found\"\x8e\x01\n" +
 	"\x0eErasureOutcome\x12)\n" +
 	"\x06purges\x18\x01 \x01(\v2\x11.tamp.wire.PurgesR\x06purges\x12,\n" +
-	"\aremains\x18\x02 \x01(\v2\x12.tamp.v1.TableCopyR\aremainsB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
+	"\aremains\x18\x02 \x01(\v2\x12.tamp.v1.TableCopyR\aremains\x12#\n" +
+	"\fincarnations\x18\xe4\x05 \x03(\aR\fincarnationsB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_erasure_proto_rawDescOnce sync.Once

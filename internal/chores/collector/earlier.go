@@ -50,6 +50,9 @@ func (c *earlierUploads) step(ctx context.Context) (time.Duration, error) {
 			counting := func() *Seen { return c.seenOf(root, false) }
 			err = c.eachBatch(ctx, store, shard, folder, counting, func(seen *Seen) error { return c.countOrphans(ctx, store, seen, left) })
 		}
+		if err == nil {
+			err = c.countUnfinished(ctx, store, c.seenOf(root, false), folder, left)
+		}
 		if err != nil {
 			return 0, err
 		}
@@ -118,4 +121,21 @@ func (c *collector) countOrphans(ctx context.Context, store Store, seen *Seen, t
 		total.Objects, total.Bytes = total.Objects+1, total.Bytes+uint64(bytes)
 	}
 	return err
+}
+
+// countUnfinished adds the uploads in parts. Their listing gives no sizes.
+func (c *collector) countUnfinished(ctx context.Context, store Store, seen *Seen, folder string, total *tampv1.EarlierUploads) error {
+	uploads, err := store.ListMultiparts(ctx, folder)
+	if err != nil || len(uploads) == 0 {
+		return err
+	}
+	for _, upload := range uploads {
+		seen.Add(upload.Path)
+	}
+	var sweep *collect.Sweep
+	if err := c.shard.Read(ctx, func(cat *catalog.Reader) { sweep = seen.Sweep(cat) }); err != nil {
+		return err
+	}
+	total.Objects += uint64(len(sweep.Orphans(seen.paths)))
+	return nil
 }

@@ -12,7 +12,8 @@
 //  3. The shipper writes a checkpoint from the rewritten segments. After the delete delay it trims the earlier links,
 //     unless a backup needs them.
 //  4. This chore searches the store (search.go), and logs what it found. The result counts until the store may have got
-//     objects back, as after a move or a rollback. The search is then repeated.
+//     objects back, as after a move or a rollback. The search is then repeated. The cluster's own folders are also
+//     searched once a day, in case someone has copied old objects back.
 //
 // To add a kind of holder that the catalog knows of, add it to the list in erased.go. To add one that only the store
 // can show, add it to the list in search.go.
@@ -26,9 +27,9 @@ import (
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/chain"
 	"github.com/quarrystone/tamp/internal/core/catalog"
-	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
 )
 
 const (
@@ -42,6 +43,8 @@ const (
 	purgedBytesPerSecond = 256 << 10
 	// They are also a delete delay apart, up to this, since no link is trimmed sooner anyway.
 	longestPurgeGap = time.Hour
+	// The search for a table's erased rows is repeated this often.
+	searchAgainEvery = 24 * time.Hour
 )
 
 // A Shard is a replica that can log commands in any shard.
@@ -54,11 +57,13 @@ type Shard interface {
 type Store interface {
 	chain.Store
 	KeepsDeleted(ctx context.Context) (string, error)
+	ListMultiparts(ctx context.Context, prefix string) ([]s3store.Multipart, error)
+	WalkChildren(ctx context.Context, folder string, visit func(path string)) error
 }
 
 // Chore returns the chore of one replica. It calls open for every use of the store.
 func Chore(env chores.Env, genesis *tampv1.Genesis, id uint32, shard Shard, open func(*tampv1.Store) (Store, error)) chores.Chore {
-	e := &eraser{env: env, genesis: genesis, id: id, shard: shard, open: open}
+	e := &eraser{env: env, genesis: genesis, id: id, shard: shard, open: open, searchedOn: map[catalog.TableID]int64{}, lastEditions: map[request]int64{}}
 	return chores.Chore{Name: "erasing deleted rows", Step: e.step, Idle: rest, Pause: func() { e.repeats = nil }}
 }
 
@@ -73,6 +78,10 @@ type eraser struct {
 	// repeats paces the requests that were made while the store had the mark repeatsIn.
 	repeats   map[request]repeat
 	repeatsIn uint64
+	// searchedOn has the day on which each table's erased rows were last searched for, or on which this process first met them.
+	searchedOn map[catalog.TableID]int64
+	// lastEditions stands in for that field of the deletions that were done below level 6.
+	lastEditions map[request]int64
 }
 
 // A request is the question to the bucket if it is zero. Otherwise it is for a table: to ask about its sources, or to search for its rows.
@@ -98,14 +107,41 @@ func (e *eraser) isDue(r request) bool {
 	return true
 }
 
+// dayOf numbers a table's days. Each table's begin at another time, so that a shard's searches are spread out.
+func (e *eraser) dayOf(table catalog.TableID) int64 {
+	const step = 97 * time.Second
+	return e.env.Now().Add(time.Duration(table%(1<<20))*step).Unix() / int64(searchAgainEvery.Seconds())
+}
+
+func (e *eraser) isDueAgain(work catalog.ErasureWork) bool {
+	if _, met := e.searchedOn[work.Table]; !met && len(work.Erased) > 0 {
+		e.searchedOn[work.Table] = e.dayOf(work.Table)
+	}
+	return len(work.Erased) > 0 && e.searchedOn[work.Table] != e.dayOf(work.Table)
+}
+
+// lastEditionOf returns the highest number of an edition that may have a deletion's rows. If the deletion has not noted that,
+// it is the table's last edition when this process first asks.
+func (e *eraser) lastEditionOf(work catalog.ErasureWork, d *wire.SavedDeletion) int64 {
+	if d.LastEdition != nil || slices.Contains(work.Erased, d) {
+		return d.GetLastEdition()
+	}
+	r := request{table: work.Table, deletion: d.Shown.Request}
+	if _, asked := e.lastEditions[r]; !asked {
+		e.lastEditions[r] = work.LastEdition
+	}
+	return e.lastEditions[r]
+}
+
 // A view is what a step takes from its replica.
 type view struct {
 	mark        uint64
+	level       uint32
 	store       *tampv1.Store
 	root        string
 	bucketKeeps string
 	purgeGap    time.Duration
-	// work has the tables with a deletion that is done and not erased.
+	// work has the tables with a deletion that is done, and that may need a purge or a search.
 	work   []catalog.ErasureWork
 	tables int
 }
@@ -119,8 +155,9 @@ func (e *eraser) view(ctx context.Context) (v view, err error) {
 				return
 			}
 			v.mark, v.store, v.root, v.bucketKeeps = c.StoreMark(), c.ChainStore(), c.Settings().GetRoot(), c.Purges().GetBucketKeeps()
+			v.level = c.Level()
 			for t := range c.TablesWithEndedDeletions(after) {
-				if work := c.ErasureWork(t); work.Waits {
+				if work := c.ErasureWork(t); work.Waits || len(work.BesideSources) > 0 || e.isDueAgain(work) {
 					v.work = append(v.work, work)
 				}
 				after, v.tables = t.ID(), v.tables+1
@@ -160,15 +197,24 @@ func (e *eraser) step(ctx context.Context) (time.Duration, error) {
 	}
 	// One table's trouble holds up no other.
 	failure := e.purge(ctx, v)
-	if e.isDue(request{}) {
+	if slices.ContainsFunc(v.work, func(w catalog.ErasureWork) bool { return w.Waits }) && e.isDue(request{}) {
 		if err := e.askBucket(ctx, &v, store); err != nil {
 			return 0, err
 		}
 	}
 	for _, work := range v.work {
 		if n := len(work.ToSearch); n > 0 && v.bucketKeeps == "" && e.isDue(request{work.Table, true, work.ToSearch[n-1].Shown.Request}) {
-			if err := e.search(ctx, v, store, work); err != nil {
+			if err := e.search(ctx, v, store, work, work.ToSearch, allPlaces); err != nil {
 				failure = err
+			} else if len(work.Erased) == 0 {
+				e.searchedOn[work.Table] = e.dayOf(work.Table)
+			}
+		}
+		if e.isDueAgain(work) && e.isDue(request{table: work.Table, searches: true}) {
+			if err := e.search(ctx, v, store, work, work.Erased, ownPlaces); err != nil {
+				failure = err
+			} else {
+				e.searchedOn[work.Table] = e.dayOf(work.Table)
 			}
 		}
 	}
@@ -187,7 +233,7 @@ func (e *eraser) askBucket(ctx context.Context, v *view, store Store) error {
 }
 
 func (e *eraser) log(ctx context.Context, shard uint32, step *wire.ErasureStep) (*wire.ErasureOutcome, error) {
-	outcome, err := e.shard.Log(ctx, shard, &wire.Command{Level: wire.Level5, Op: &wire.Command_Erasure{Erasure: step}})
+	outcome, err := e.shard.Log(ctx, shard, &wire.Command{Level: catalog.LevelOfErasureStep(step), Op: &wire.Command_Erasure{Erasure: step}})
 	return outcome.GetErasure(), err
 }
 
@@ -199,53 +245,31 @@ func (e *eraser) purge(ctx context.Context, v view) (failure error) {
 	var tables []*wire.PurgedTable
 	begun := map[uint32]*wire.ShardPurge{}
 	for _, work := range v.work {
-		n := len(work.ToPurge)
-		if n == 0 || len(tables) == tablesPerPurge || work.Source != 0 && !e.isDue(request{work.Table, false, work.ToPurge[n-1]}) {
+		asking := request{table: work.Table}
+		if n := len(work.ToPurge); n > 0 {
+			asking.deletion = work.ToPurge[n-1]
+		} else if len(work.BesideSources) == 0 {
 			continue
 		}
-		elsewhere, ready, err := e.purgeSources(ctx, work, begun)
-		if err != nil {
+		if len(tables) == tablesPerPurge || work.Source != 0 && !e.isDue(asking) {
+			continue
+		}
+		if purged, err := e.planPurge(ctx, v, work, begun); err != nil {
 			failure = err
-		} else if ready {
-			tables = append(tables, &wire.PurgedTable{Table: uint64(work.Table), Requests: work.ToPurge, Elsewhere: elsewhere})
+		} else if purged != nil {
+			tables = append(tables, purged)
 		}
 	}
 	if len(tables) == 0 {
 		return failure
+	}
+	// The link of the purge's checkpoint stays, so the requests must be in an earlier one. A deletion that finds no rows is done at once.
+	if err := chores.Settle(ctx, e.shard, e.id); err != nil {
+		return err
 	}
 	if _, err := e.log(ctx, e.id, &wire.ErasureStep{StoreMark: v.mark, Step: &wire.ErasureStep_Purge{Purge: &wire.Purge{Tables: tables}}}); err != nil {
 		return err
 	}
 	e.purgedAt = e.env.Now()
 	return failure
-}
-
-// purgeSources is for a table that was restored from others, which were then dropped. It is not ready while any of those
-// has files, since a restore of that one must still be able to name this table's deletions. Their shards' chains have
-// the same keys, so it has those begin a purge too.
-func (e *eraser) purgeSources(ctx context.Context, work catalog.ErasureWork, begun map[uint32]*wire.ShardPurge) (elsewhere []*wire.ShardPurge, ready bool, _ error) {
-	var shards []uint32
-	// Ids can recur after a loss of history, and so form a circle.
-	for source, seen := work.Source, []catalog.TableID{0, work.Table}; !slices.Contains(seen, source); {
-		shard := rules.ShardOfTableID(source) % e.genesis.GetShards()
-		answer, err := e.log(ctx, shard, &wire.ErasureStep{Step: &wire.ErasureStep_Ask{Ask: uint64(source)}})
-		if err != nil || answer.GetRemains().GetKeptBy() != "" {
-			return nil, false, err
-		}
-		if answer.GetRemains().GetDropped() && shard != e.id && !slices.Contains(shards, shard) {
-			shards = append(shards, shard)
-		}
-		source, seen = catalog.TableID(answer.GetRemains().GetSource()), append(seen, source)
-	}
-	for _, shard := range shards {
-		if begun[shard] == nil {
-			answer, err := e.log(ctx, shard, &wire.ErasureStep{Step: &wire.ErasureStep_Purge{Purge: &wire.Purge{}}})
-			if err != nil {
-				return nil, false, err
-			}
-			begun[shard] = &wire.ShardPurge{Shard: shard, Number: answer.GetPurges().GetBegun()}
-		}
-		elsewhere = append(elsewhere, begun[shard])
-	}
-	return elsewhere, true, nil
 }

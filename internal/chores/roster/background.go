@@ -41,3 +41,7 @@ func (b background) ListMultiparts(ctx context.Context, prefix string) ([]s3stor
 func (b background) AbortMultipart(ctx context.Context, upload s3store.Multipart) error {
 	return b.Store.AbortMultipart(s3store.InBackground(ctx), upload)
 }
+
+func (b background) WalkChildren(ctx context.Context, folder string, visit func(path string)) error {
+	return b.Store.WalkChildren(s3store.InBackground(ctx), folder, visit)
+}

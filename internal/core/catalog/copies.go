@@ -203,3 +203,12 @@ func AlsoKeptBy(deletions []*tampv1.Deletion, remains *tampv1.TableCopy) {
 		}
 	}
 }
+
+// AwaitPurgeOf has deletions wait for a source that was dropped only after their purge. Their leader then repeats that.
+func AwaitPurgeOf(deletions []*tampv1.Deletion, remains *tampv1.TableCopy) {
+	for i, d := range deletions {
+		if remains.GetDropped() && slices.Contains(d.LivingSources, remains.GetId()) && d.State == tampv1.DeletionState_DELETION_STATE_ERASED {
+			AlsoKeptBy(deletions[i:i+1], &tampv1.TableCopy{KeptBy: "the catalog's history, for a dropped table that had these rows"})
+		}
+	}
+}

@@ -65,6 +65,7 @@ func copyOfDeletion(d *wire.SavedDeletion) *wire.SavedDeletion {
 	return &wire.SavedDeletion{
 		Shown: table.CloneMessage(d.Shown), Filter: d.Filter, Left: d.Left, Version: d.Version, LastJob: d.LastJob,
 		LastHold: d.LastHold, LastMark: d.LastMark, LastGarbage: d.LastGarbage, Sweeps: d.Sweeps, Ordered: d.Ordered, Erasure: d.Erasure, PacksThrough: d.PacksThrough,
+		LastEdition: d.LastEdition,
 	}
 }
 

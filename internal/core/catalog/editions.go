@@ -49,6 +49,19 @@ func (hs *holdSet) EditionClock() int64 { return hs.timeMs - editions.get(hs.par
 // LastEdition returns the highest number that an edition of the shard has had, or 0.
 func (hs *holdSet) LastEdition() int64 { return editions.get(hs.parts).GetLastUntilMs() }
 
+// lastEditionOf returns a number that no edition of a table has had a higher one than. It is 0 if the shard has had none.
+func (hs *holdSet) lastEditionOf(t *Table) int64 {
+	holds := editions.get(hs.parts).GetHolds()
+	if end := firstHoldOf(holds, t.state.TableID+1); end > 0 && TableID(holds[end-1].Table) == t.state.TableID {
+		return holds[end-1].UntilMs
+	}
+	// A hold that is forgotten has ended.
+	return min(hs.LastEdition(), hs.EditionClock())
+}
+
+// EditionHolds returns those in force, and some that have ended. The list never changes.
+func (rd *Reader) EditionHolds() []*wire.EditionHold { return editions.get(rd.parts).GetHolds() }
+
 // EditionPrefixes returns the start of the paths of the editions of each of the shard's incarnations.
 func (rd *Reader) EditionPrefixes() (prefixes []string) {
 	for _, incarnation := range rd.Incarnations() {

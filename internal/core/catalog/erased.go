@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/core/table"
@@ -27,6 +28,8 @@ var holdersOfRows = []func(ss *shardState, t *Table, d *wire.SavedDeletion, nowM
 	(*shardState).heldByBucket,
 	(*shardState).heldByFiles,
 	(*shardState).heldByPacks,
+	(*shardState).heldByLoads,
+	(*shardState).heldByEarlierRequest,
 	(*shardState).heldByChain,
 	(*shardState).heldInStore,
 }
@@ -36,6 +39,7 @@ func (rd *Reader) Deletions(t *Table, nowMs int64) (all []*tampv1.Deletion) {
 	for _, d := range t.state.AllDeletions() {
 		shown := t.state.ShowDeletion(d)
 		if shown.State == tampv1.DeletionState_DELETION_STATE_DONE {
+			shown.LivingSources = d.Erasure.GetLivingSources()
 			if h := rd.holderOf(t, d, nowMs); h.holds() {
 				shown.KeptBy, shown.ErasedUnixMs = h.what, h.untilMs
 			} else {
@@ -53,6 +57,10 @@ func (rd *Reader) Deletions(t *Table, nowMs int64) (all []*tampv1.Deletion) {
 }
 
 func (rd *Reader) holderOf(t *Table, d *wire.SavedDeletion, nowMs int64) holder {
+	// The holders go by the table as it is now. What it has gained since a clean search, such as other garbage, never had the rows.
+	if rd.history.isSearchedClean(d) {
+		return holder{}
+	}
 	for _, ask := range holdersOfRows {
 		if h := ask(rd.shardState, t, d, nowMs); h.holds() {
 			return h
@@ -61,12 +69,9 @@ func (rd *Reader) holderOf(t *Table, d *wire.SavedDeletion, nowMs int64) holder 
 	return holder{}
 }
 
-// remainsOfNamesakes describes the dropped tables that had a table's name before it. A backup gives the rows of whichever had it then.
 func (rd *Reader) remainsOfNamesakes(t *Table, nowMs int64) (all []*tampv1.TableCopy) {
-	for _, id := range rd.tables.droppedIDs[t.state.Spec.GetName()] {
-		if follows(rd.tables.lineOf(t), id) {
-			all = append(all, rd.Remains(id, nowMs))
-		}
+	for _, id := range rd.tables.namesakesOf(t) {
+		all = append(all, rd.Remains(id, nowMs))
 	}
 	return all
 }
@@ -83,11 +88,7 @@ func (ss *shardState) heldByCategories(t *Table, d *wire.SavedDeletion, nowMs in
 	return holder{what: keptAsCategories(ss.heldByFiles(t, d, nowMs).what)}
 }
 
-// heldByBucket spares a deletion that a search has cleared. Versioning that was turned on after that has kept none of its rows.
-func (ss *shardState) heldByBucket(_ *Table, d *wire.SavedDeletion, _ int64) holder {
-	if ss.history.isSearchedClean(d) {
-		return holder{}
-	}
+func (ss *shardState) heldByBucket(*Table, *wire.SavedDeletion, int64) holder {
 	return holder{what: ss.history.Purges().GetBucketKeeps()}
 }
 
@@ -97,10 +98,28 @@ func (ss *shardState) heldByFiles(t *Table, d *wire.SavedDeletion, nowMs int64) 
 	return holder{what, untilMs}
 }
 
+// heldByLoads covers the files that engines write themselves, which stay until their edition ends even if they never commit.
+func (ss *shardState) heldByLoads(_ *Table, d *wire.SavedDeletion, nowMs int64) holder {
+	if forMs := d.GetLastEdition() - ss.holds.EditionClock(); forMs > 0 && d.GetLastEdition() != 0 {
+		return holder{"an Iceberg engine's load", nowMs + forMs}
+	}
+	return holder{}
+}
+
+// heldByEarlierRequest puts off a purge, which cannot forget the condition of a deletion that is still open.
+func (ss *shardState) heldByEarlierRequest(t *Table, d *wire.SavedDeletion, _ int64) holder {
+	for _, open := range t.state.Deletions.GetOpen() {
+		if open.Shown.Number < d.Shown.Number && ss.HasStore() {
+			return holder{what: fmt.Sprintf("the request of deletion %d, which may name them too, until that is done or cancelled", open.Shown.Number)}
+		}
+	}
+	return holder{}
+}
+
 // heldByChain covers the links and checkpoints that have the request, and the keys and bounds of the replaced files.
 func (ss *shardState) heldByChain(_ *Table, d *wire.SavedDeletion, nowMs int64) holder {
 	const history = "the catalog's history, which has the request and the old files' first and last keys"
-	if !ss.HasStore() || ss.history.isSearchedClean(d) {
+	if !ss.HasStore() {
 		return holder{}
 	}
 	if ss.Level() < wire.Level5 {
@@ -206,7 +225,9 @@ func (hs *holdSet) keeperOf(t *Table, d *wire.SavedDeletion, nowMs int64) (keepe
 
 // noteKeepers follows the end of a deletion.
 func (hs *holdSet) noteKeepers(t *Table, d *wire.SavedDeletion) {
-	d.PacksThrough = hs.packsThroughNow(t)
+	if d.PacksThrough = hs.packsThroughNow(t); hs.Level() >= wire.Level6 {
+		d.LastEdition = new(hs.lastEditionOf(t))
+	}
 	if d.LastGarbage = t.state.Garbage.Last(); t.Tidying() {
 		d.LastMark = uint64(t.state.RunList.Marks[len(t.state.RunList.Marks)-1].Through)
 	}
@@ -227,7 +248,7 @@ func (off *Offline) reviveKeepers(t *Table, hadEnded []*wire.SavedDeletion, move
 		ended[i] = d
 		if j := table.IndexOfRequest(hadEnded, d.Shown.Request); j >= 0 && hadEnded[j].Shown.State == d.Shown.State && !moved {
 			d.LastGarbage, d.LastMark, d.LastHold = hadEnded[j].LastGarbage, 0, hadEnded[j].LastHold
-			d.PacksThrough = hadEnded[j].PacksThrough
+			d.PacksThrough, d.LastEdition = hadEnded[j].PacksThrough, hadEnded[j].LastEdition
 		} else {
 			off.holds.noteKeepers(t, d)
 			d.Erasure = nil

@@ -106,11 +106,7 @@ func (ss *shardState) holderAmongPacks(through uint64) holder {
 	return holder{what: fmt.Sprintf("packs that other files share. The oldest, %q, is kept by %s", r.Path(ss.Settings().GetRoot()), why)}
 }
 
-// heldByPacks spares a deletion that a search has cleared. A pack that has got its record since then has only later rows.
 func (ss *shardState) heldByPacks(_ *Table, d *wire.SavedDeletion, _ int64) holder {
-	if ss.history.isSearchedClean(d) {
-		return holder{}
-	}
 	return ss.holderAmongPacks(d.PacksThrough)
 }
 
@@ -118,12 +114,6 @@ func (ss *shardState) heldByPacks(_ *Table, d *wire.SavedDeletion, _ int64) hold
 type packInventory struct {
 	records *packset.Set
 	through uint64
-}
-
-// MayHaveStrayUpload is IsStrayUpload for a pack. A file that has not committed may be any table's, such as a refused replay of deleted rows.
-func (in *Inventory) MayHaveStrayUpload(p packname.Pack, lastCounter uint64) bool {
-	r, recorded := in.packs.records.Find(p)
-	return p.First <= min(lastCounter, in.packs.through) && (!recorded || !r.IsComplete())
 }
 
 // HasHadPacks reports whether any pack can have the table's rows.

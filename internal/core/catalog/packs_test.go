@@ -347,7 +347,7 @@ func TestASearchFindsAPackWithAFileThatNeverCommitted(t *testing.T) {
 	t.Parallel()
 	c := newSharedPack(t)
 	isStray := func(lastCounter uint64) bool {
-		return c.Reader().Inventory(c.Reader().Table("u").ID()).MayHaveStrayUpload(c.pack, lastCounter)
+		return c.Reader().Inventory(c.Reader().Table("u").ID()).JudgePack(c.pack, lastCounter) != AccountedFor
 	}
 	unrecorded := isStray(c.state.lastCounter)
 	c.commit(0)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -34,8 +35,16 @@ var purges = registerRecord("purges", func(_ *shardState, p *wire.Purges) error 
 func init() {
 	register[*wire.Command_Erasure]((*wire.Command).GetErasure, command[*wire.ErasureStep]{
 		gate: (*shardState).RefuseWrite, check: unchecked[*wire.ErasureStep], apply: (*applier).erasureStep,
-		level: func(*wire.ErasureStep) uint32 { return wire.Level5 },
+		level: LevelOfErasureStep,
 	})
+}
+
+// LevelOfErasureStep returns the level that a step needs.
+func LevelOfErasureStep(step *wire.ErasureStep) uint32 {
+	if slices.ContainsFunc(step.GetPurge().GetTables(), func(t *wire.PurgedTable) bool { return len(t.LivingSources) > 0 }) {
+		return wire.Level6
+	}
+	return wire.Level5
 }
 
 // Purges returns the shard's record, which may be nil. It never changes.
@@ -74,7 +83,9 @@ func (ap *applier) erasureStep(step *wire.ErasureStep) *wire.Outcome {
 	isCurrent := step.StoreMark == ap.history.StoreMark()
 	switch op := step.Step.(type) {
 	case *wire.ErasureStep_Ask:
-		outcome.Remains = ap.Remains(TableID(op.Ask), 0)
+		if outcome.Remains = ap.Remains(TableID(op.Ask), 0); ap.Level() >= wire.Level6 {
+			outcome.Incarnations = ap.ownIncarnations()
+		}
 	case *wire.ErasureStep_Purge:
 		if isCurrent || len(op.Purge.GetTables()) == 0 {
 			ap.beginPurge(op.Purge.GetTables())
@@ -99,6 +110,7 @@ func (ap *applier) beginPurge(tables []*wire.PurgedTable) {
 		if t := ap.tables.table(TableID(purged.Table)); t != nil {
 			ap.forgetDescriptions(t, purged.Requests, &wire.Erasure{
 				Purges: append([]*wire.ShardPurge{{Shard: ap.shard, Number: next.Begun}}, purged.Elsewhere...), LastCounter: ap.lastCounter,
+				LivingSources: purged.LivingSources,
 			})
 		}
 	}
@@ -107,17 +119,27 @@ func (ap *applier) beginPurge(tables []*wire.PurgedTable) {
 	}
 }
 
-// forgetDescriptions also forgets those of earlier tries at the same deletions, which were cancelled or undone by a restore.
+// forgetDescriptions takes out of the catalog each text that may have the values of some deletions.
+//
+// Say that the deletion of "alice or bob" is cancelled, and that of "alice" is then done. Both descriptions have her name, and only
+// reading them could show that. So from level 6 the table also forgets those of all its earlier deletions, and of all that
+// were cancelled or undone. Below it, such a one is forgotten only if its words are the same.
 func (ap *applier) forgetDescriptions(t *Table, requests []uint64, erasure *wire.Erasure) {
-	deletions, forgotten := ap.changeDeletions(t), descriptions{}
+	deletions, forgotten := ap.changeDeletions(t), descriptions{texts: map[string]bool{}}
+	var latest uint64
 	for i, d := range deletions.Ended {
-		if slices.Contains(requests, d.Shown.Request) && d.Erasure == nil && d.Shown.State == tampv1.DeletionState_DELETION_STATE_DONE {
-			forgotten[d.Shown.Description], d = true, copyOfDeletion(d)
+		isDue := d.Erasure == nil || len(d.Erasure.LivingSources) > 0
+		if slices.Contains(requests, d.Shown.Request) && isDue && d.Shown.State == tampv1.DeletionState_DELETION_STATE_DONE {
+			forgotten.texts[d.Shown.Description], latest, d = true, max(latest, d.Shown.Number), copyOfDeletion(d)
 			deletions.Ended[i], d.Erasure, d.Shown.Description = d, erasure, ForgottenDescription
 		}
 	}
+	if forgotten.all = latest > 0 && ap.Level() >= wire.Level6; forgotten.all {
+		t.state.ImportedUnder = rules.HideFolder(t.state.ImportedUnder)
+	}
 	for i, d := range deletions.Ended {
-		if d.Shown.State == tampv1.DeletionState_DELETION_STATE_CANCELLED && forgotten[d.Shown.Description] {
+		isCancelled := d.Shown.State == tampv1.DeletionState_DELETION_STATE_CANCELLED
+		if isCancelled && forgotten.has(d.Shown.Description) || forgotten.all && d.Shown.Number < latest {
 			deletions.Ended[i] = copyOfDeletion(d)
 			deletions.Ended[i].Shown.Description = ForgottenDescription
 		}
@@ -131,13 +153,30 @@ func (ap *applier) forgetDescriptions(t *Table, requests []uint64, erasure *wire
 	ap.tables.shelves.set(t.state.TableID, "", false)
 }
 
-// descriptions are those of the deletions that a purge forgets.
-type descriptions map[string]bool
+// descriptions are those that a purge forgets: some texts, or all.
+type descriptions struct {
+	texts map[string]bool
+	all   bool
+}
 
-func (all descriptions) takeFrom(deletions []*tampv1.Deletion) {
+func (f descriptions) has(text string) bool { return f.all || f.texts[text] }
+
+func (f descriptions) takeFrom(deletions []*tampv1.Deletion) {
 	for _, d := range deletions {
-		if all[d.Description] {
+		if f.has(d.Description) {
 			d.Description = ForgottenDescription
+		}
+	}
+}
+
+func (f descriptions) takeFromChanges(tableName string, lost []*tampv1.LostChange) {
+	for _, change := range lost {
+		isQuoted := f.all && strings.HasPrefix(change.Description, "the deletion of rows (")
+		for text := range f.texts {
+			isQuoted = isQuoted || strings.Contains(change.Description, "("+text+")")
+		}
+		if isQuoted && change.Table == tableName {
+			change.Description = "the deletion of rows " + ForgottenDescription
 		}
 	}
 }
@@ -155,14 +194,13 @@ func (hist *shardHistory) forgetInReports(tableName string, forgotten descriptio
 	}
 	if kept := keptSalvage.get(hist.parts); len(kept.GetChanges()) > 0 {
 		kept = table.CloneMessage(kept)
-		for _, change := range kept.Changes {
-			for text := range forgotten {
-				if change.Table == tableName && strings.Contains(change.Description, "("+text+")") {
-					change.Description = "the deletion of rows " + ForgottenDescription
-				}
-			}
-		}
+		forgotten.takeFromChanges(tableName, kept.Changes)
 		keptSalvage.set(hist.parts, kept)
+	}
+	if had := changes.get(hist.parts); forgotten.all && len(had.GetLost()) > 0 {
+		had = table.CloneMessage(had)
+		forgotten.takeFromChanges(tableName, had.Lost)
+		changes.set(hist.parts, had)
 	}
 }
 
@@ -175,7 +213,8 @@ func (ap *applier) noteSearch(result *wire.SearchResult) {
 	for i, d := range ended {
 		if d.Erasure != nil && slices.Contains(result.Requests, d.Shown.Request) {
 			ended[i] = copyOfDeletion(d)
-			ended[i].Erasure = &wire.Erasure{Purges: d.Erasure.Purges, LastCounter: d.Erasure.LastCounter, SearchedIn: ap.history.StoreMark(), Found: result.Found}
+			ended[i].Erasure = table.CloneMessage(d.Erasure)
+			ended[i].Erasure.SearchedIn, ended[i].Erasure.Found = ap.history.StoreMark(), result.Found
 		}
 	}
 }

@@ -31,7 +31,7 @@ type imports struct {
 	ChangedElsewhere bool
 	// An export that let an importer delete its files has ended.
 	WasHandedOver bool
-	// A folder that has every imported path, or its original. Empty means the whole bucket.
+	// A folder that has every imported path, or its original. Empty means the whole bucket. From level 6 it is hidden by rules.HideFolder.
 	ImportedUnder string
 	// Garbage records that were collected, cut down to their imported objects.
 	UnneededLog garbage.Log

@@ -109,7 +109,7 @@ func TestRowsAreNotErasedWhileACopyOfTheBucketKeepsAReleasedFile(t *testing.T) {
 	other := r.store.copy()
 	other.put(copiedEarly)
 	r.tamp(other.move()...)
-	r.awaitDeletion("t", fmt.Sprintf("the imported file %q", imported))
+	r.awaitDeletion("t", fmt.Sprintf("%q, an imported file", imported))
 	other.remove(imported)
 	r.awaitDeletion("t", "erased")
 }

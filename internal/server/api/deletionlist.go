@@ -35,6 +35,7 @@ func (s *Service) ListDeletions(ctx context.Context, req *tampv1.ListDeletionsRe
 		}
 		for _, remains := range answer.GetCopies() {
 			catalog.AlsoKeptBy(list.Deletions, remains)
+			catalog.AwaitPurgeOf(list.Deletions, remains)
 			source, early = remains.Source, early || remains.Early
 			mayHaveGap = early && remains.Dropped
 		}

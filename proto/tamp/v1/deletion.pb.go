@@ -208,7 +208,9 @@ type Deletion struct {
 	KeptBy       string `protobuf:"bytes,12,opt,name=kept_by,json=keptBy,proto3" json:"kept_by,omitempty"`
 	ErasedUnixMs int64  `protobuf:"varint,13,opt,name=erased_unix_ms,json=erasedUnixMs,proto3" json:"erased_unix_ms,omitempty"`
 	// Only a member of the fifth release sets it, in the answer to DeleteRows, as in a Listing. Later ones refuse such a deletion.
-	Doubt         string `protobuf:"bytes,40,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	Doubt string `protobuf:"bytes,40,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	// The ids of the tables that this one was restored from, and that its erasure does not cover, since they still existed.
+	LivingSources []uint64 `protobuf:"varint,740,rep,packed,name=living_sources,json=livingSources,proto3" json:"living_sources,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,6 +341,13 @@ func (x *Deletion) GetDoubt() string {
 		return x.Doubt
 	}
 	return ""
+}
+
+func (x *Deletion) GetLivingSources() []uint64 {
+	if x != nil {
+		return x.LivingSources
+	}
+	return nil
 }
 
 type ListDeletionsRequest struct {
@@ -806,7 +815,7 @@ const file_proto_tamp_v1_deletion_proto_rawDesc = "" +
 	"\adry_run\x18\x05 \x01(\bR\x06dryRun\x12\x18\n" +
 	"\arequest\x18\x06 \x01(\x06R\arequest\x12\x0e\n" +
 	"\x02id\x18\a \x01(\x04R\x02id\x12#\n" +
-	"\rlast_deletion\x18\b \x01(\x04R\flastDeletion\"\xe7\x03\n" +
+	"\rlast_deletion\x18\b \x01(\x04R\flastDeletion\"\x8f\x04\n" +
 	"\bDeletion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\x06R\arequest\x12,\n" +
@@ -825,7 +834,8 @@ const file_proto_tamp_v1_deletion_proto_rawDesc = "" +
 	"\fdeleted_rows\x18\v \x01(\x04R\vdeletedRows\x12\x17\n" +
 	"\akept_by\x18\f \x01(\tR\x06keptBy\x12$\n" +
 	"\x0eerased_unix_ms\x18\r \x01(\x03R\ferasedUnixMs\x12\x14\n" +
-	"\x05doubt\x18( \x01(\tR\x05doubtB\r\n" +
+	"\x05doubt\x18( \x01(\tR\x05doubt\x12&\n" +
+	"\x0eliving_sources\x18\xe4\x05 \x03(\x04R\rlivingSourcesB\r\n" +
 	"\v_files_left\"s\n" +
 	"\x14ListDeletionsRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/proof/fakes/memstore"
 	"github.com/quarrystone/tamp/s3store"
 )
 
@@ -35,6 +36,7 @@ type Hook func(Request) error
 type Store struct {
 	mu            sync.Mutex
 	disk          Disk
+	uploads       []s3store.Multipart
 	quota         int
 	before, after Hook
 	spoils        func(Request) bool
@@ -263,11 +265,29 @@ func (s *Store) Now(ctx context.Context, prefix string) (now time.Time, err erro
 	return now, err
 }
 
-// ListMultiparts finds none.
-func (*Store) ListMultiparts(context.Context, string) ([]s3store.Multipart, error) { return nil, nil }
+// UploadOf returns the upload in parts that BeginUpload makes for a path.
+func UploadOf(path string) s3store.Multipart { return s3store.Multipart{Path: path, ID: "1"} }
 
-// AbortMultipart has nothing to do.
-func (*Store) AbortMultipart(context.Context, s3store.Multipart) error { return nil }
+// BeginUpload leaves an upload in parts unfinished.
+func (s *Store) BeginUpload(path string) {
+	s.Edit(func(Disk) { s.uploads = append(s.uploads, UploadOf(path)) })
+}
+
+// ListMultiparts returns those that BeginUpload has left. It counts as no request.
+func (s *Store) ListMultiparts(_ context.Context, prefix string) (uploads []s3store.Multipart, _ error) {
+	s.Edit(func(Disk) {
+		uploads = slices.DeleteFunc(slices.Clone(s.uploads), func(u s3store.Multipart) bool { return !strings.HasPrefix(u.Path, prefix) })
+	})
+	return uploads, nil
+}
+
+// AbortMultipart ends one of them.
+func (s *Store) AbortMultipart(_ context.Context, upload s3store.Multipart) error {
+	s.Edit(func(Disk) {
+		s.uploads = slices.DeleteFunc(s.uploads, func(u s3store.Multipart) bool { return u == upload })
+	})
+	return nil
+}
 
 // Close has nothing to do.
 func (*Store) Close() {}
@@ -278,4 +298,9 @@ func NoWrites(r Request) error {
 		return ErrDown
 	}
 	return nil
+}
+
+// WalkChildren lists one level of a folder.
+func (s *Store) WalkChildren(ctx context.Context, folder string, visit func(path string)) error {
+	return memstore.WalkChildren(ctx, s, folder, visit)
 }

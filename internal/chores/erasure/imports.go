@@ -1,0 +1,100 @@
+package erasure
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+
+	"github.com/quarrystone/tamp/internal/core/rules"
+)
+
+// This file searches outside the cluster's root. Tamp only names what it finds there, since another program may have used the path again.
+
+// copies looks at what imports have copied for the table, even if none of them got as far as adding a file.
+func (s *search) copies(ctx context.Context) (string, error) {
+	folder := rules.ImportCopies(s.root, s.work.Table)
+	if s.inventory.ImportedUnder != nil {
+		folder = rules.AllImportCopies(s.root)
+	}
+	found, err := s.first(ctx, s.judgeImported, folder)
+	return orUnlistable(found, err, folder)
+}
+
+// imports looks at the files that the table imported in place, and at the originals of its copies.
+func (s *search) imports(ctx context.Context) (string, error) {
+	if s.inventory.ImportedUnder == nil {
+		return "", nil
+	}
+	folder, exists, err := s.findFolder(ctx, *s.inventory.ImportedUnder)
+	found := ""
+	if exists {
+		found, err = s.firstOutsideRoot(ctx, folder)
+	}
+	return orUnlistable(found, err, folder)
+}
+
+func orUnlistable(found string, err error, folder string) (string, error) {
+	if errors.Is(err, fs.ErrPermission) {
+		return fmt.Sprintf("perhaps imported files under %q, until the coordinators may list that folder", cmp.Or(folder, "/")), nil
+	}
+	return found, err
+}
+
+func (s *search) judgeImported(path string) string {
+	switch in := s.inventory; {
+	case in.WasReleased(path):
+		return "an imported file that was released and is in the store again: delete it"
+	case in.IsOriginalOfReleased(path):
+		return "of which the table imported a copy: delete the originals of that import"
+	case in.IsUnusedCopy(path):
+		return "a copy that an import made and the table does not use: finish that import, or delete the copy and its original"
+	case in.IsOtherCopyOfReleased(path):
+		return "another import's copy of a file that the table imported: delete it unless another table has imported it"
+	}
+	return ""
+}
+
+// findFolder undoes rules.HideFolder, one name at a time. If it fails, it returns the folder that it could not list.
+func (s *search) findFolder(ctx context.Context, hidden string) (folder string, exists bool, _ error) {
+	if !rules.IsHiddenFolder(hidden) {
+		return hidden, true, nil
+	}
+	for rules.HideFolder(folder) != hidden {
+		next := ""
+		err := s.store.WalkChildren(ctx, folder, func(path string) {
+			if strings.HasSuffix(path, "/") && len(path) > len(folder) && strings.HasPrefix(hidden, rules.HideFolder(path)) {
+				next = path
+			}
+		})
+		if err != nil || next == "" {
+			return folder, false, err
+		}
+		folder = next
+	}
+	return folder, true, nil
+}
+
+// firstOutsideRoot does not list the cluster's own folders, which may have millions of objects.
+func (s *search) firstOutsideRoot(ctx context.Context, folder string) (found string, err error) {
+	switch {
+	case folder == s.root+"/", folder == rules.AllImportCopies(s.root):
+		return "", nil
+	case !strings.HasPrefix(s.root, folder):
+		return s.first(ctx, s.judgeImported, folder)
+	}
+	var subfolders []string
+	err = s.store.WalkChildren(ctx, folder, func(path string) {
+		if strings.HasSuffix(path, "/") && len(path) > len(folder) {
+			subfolders = append(subfolders, path)
+		} else if why := s.judgeImported(path); why != "" && found == "" {
+			found = fmt.Sprintf("%q, %s", path, why)
+		}
+	})
+	for i := 0; i < len(subfolders) && found == "" && err == nil; i++ {
+		found, err = s.firstOutsideRoot(ctx, subfolders[i])
+	}
+	return found, err
+}
