@@ -147,11 +147,11 @@ func (g *Garbage) Removal(number uint64, r garbage.Record) Removal {
 		removal.OutputsLeft, removal.heirs = true, g.nearHeirsOf(r.By)
 	}
 	removal.OutputsLeft = removal.OutputsLeft || removal.overwritten
-	if removal.OutputsLeft || len(removal.Outputs) == 0 {
-		removal.keptCopies = g.keptCopiesOf(r.By)
-	}
 	if removal.OutputsLeft && (len(removal.heirs) == 0 || !g.allWaitAfter(number, r.By)) {
 		removal.LastCopy, removal.heirs = true, g.allHeirsOf(r.By)
+	}
+	if removal.OutputsLeft || len(removal.Outputs) == 0 {
+		removal.keptCopies = g.keptCopiesOf(r.By, len(removal.Outputs)+len(removal.heirs) > 0)
 	}
 	return removal
 }

@@ -79,9 +79,11 @@ func (g *Garbage) copyIn(hold *wire.BackupHold) *backupCopy {
 }
 
 // keptCopiesOf returns the files that have left the table, and in which the next backup may have a successor's rows.
-func (g *Garbage) keptCopiesOf(by runstore.Successor) []*tampv1.File {
+//
+// A backup that is known to lack files never will be whole, so it holds nothing back whose rows the table has, as after a rebuild.
+func (g *Garbage) keptCopiesOf(by runstore.Successor, areLive bool) []*tampv1.File {
 	b := g.nextBackup(by)
-	if b == nil {
+	if b == nil || areLive && b.hold.At.GetLacksFiles() {
 		return nil
 	}
 	n := sort.Search(len(b.files), func(i int) bool { return b.files[i].Origin.Counter < by.From.Counter })
@@ -103,7 +105,7 @@ func (g *Garbage) spareLaterHeirs(removal *Removal, by runstore.Successor) {
 	by = g.Image.SuccessorNow(by)
 	b := g.nextBackup(by)
 	// In a cell that was replaced or joined, a file of any token may have the rows.
-	if _, since := g.Image.HeirsSince(by); b == nil || since == 0 || b.unsummed >= by.From.Counter {
+	if _, since := g.Image.HeirsSince(by); b == nil || b.hold.At.GetLacksFiles() || since == 0 || b.unsummed >= by.From.Counter {
 		return
 	}
 	var named []*tampv1.File
