@@ -32,10 +32,13 @@ type Snapshot struct {
 
 // Snapshot pins a table and lists it. ctx bounds only that. Close the snapshot when done.
 //
-// A snapshot of a backup needs no pin. Its files stay until the backup expires, and then for the delete delay.
+// A snapshot of a backup keeps its files after the backup has expired. It outlasts a pin's maximum age for as long as the backup lasts.
 func (c *Client) Snapshot(ctx context.Context, request *tampv1.ListFilesRequest) (*Snapshot, error) {
 	if request.GetSince() != "" {
 		return nil, &RefusedError{Code: tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, Reason: "a snapshot is of a whole version, so its request takes no since"}
+	}
+	if request.GetBackup() != "" {
+		return c.snapshotOfBackup(ctx, request)
 	}
 	for {
 		asked, err := c.pinFor(ctx, request)
@@ -63,9 +66,6 @@ func (c *Client) Snapshot(ctx context.Context, request *tampv1.ListFilesRequest)
 
 // pinFor returns nil for a snapshot that needs no pin.
 func (c *Client) pinFor(ctx context.Context, request *tampv1.ListFilesRequest) (*tampv1.PinRequest, error) {
-	if request.GetBackup() != "" {
-		return nil, nil
-	}
 	if request.GetAt() == "" {
 		return &tampv1.PinRequest{Table: request.GetTable()}, nil
 	}

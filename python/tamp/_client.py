@@ -340,7 +340,7 @@ class Client:
 
         A key is a value of the first sort column, or a tuple for the first few. Ranges include both ends.
         where chooses rows as in SQL, such as "host = 'a' AND time >= '2026-01-31'", and lists only files that may have one.
-        With backup, which is an id or "latest", it is the table as that backup has it. The backup then keeps its files.
+        With backup, which is an id or "latest", it is the table as that backup has it.
         With at, a time that has a zone and is within the delete delay, it is the table as it was then.
         """
         if key is not None:
@@ -363,16 +363,20 @@ class Client:
             raise
 
     def _pin(self, selection: Selection) -> Lease | None:
-        """A backup needs none, and nor does a past state that has no files."""
-        if selection.backup:
-            return None
+        """A past state that has no files needs none."""
         path = table_path(selection.table) + "/pins"
-        if not selection.at:
+        if not selection.at and not selection.backup:
             return Lease(self._nodes, path)
         # The name may be another table's by now, or none's. A listing of next to no cells says which had it.
-        narrow = Selection(selection.table, None, 2**63 - 1, None, at=selection.at)
+        narrow = Selection(selection.table, None, 2**63 - 1, None, backup=selection.backup, at=selection.at)
         then = narrow.parts(self._nodes)[0]["table"]
-        return Lease(self._nodes, f"{path}?id={then['id']}") if int(then["files"]) else None
+        try:
+            return Lease(self._nodes, f"{path}?id={then['id']}") if int(then["files"]) else None
+        except (NoVerdictError, RefusedError):
+            # A backup can be read while its table's shard is down, and that shard deletes nothing meanwhile.
+            if selection.backup:
+                return None
+            raise
 
     def follow(
         self, table: str, *, partition: str | None = None, min_window: int | None = None, max_window: int | None = None

@@ -220,6 +220,16 @@ def test_a_snapshot_of_a_backup_outlives_its_table(client: tamp.Client, command:
         client.snapshot("never made", backup="latest")
 
 
+def test_a_snapshot_of_a_backup_outlives_the_backup(client: tamp.Client, command: Command, events: str) -> None:
+    client.append(events, ROWS)
+    backup, threads = command("backup", "create").strip(), set(threading.enumerate())
+    with client.snapshot(events, backup=backup) as snapshot:
+        # A pin is all that keeps the files once the backup has gone.
+        assert "tamp-lease" in [thread.name for thread in set(threading.enumerate()) - threads]
+        assert "Deleted" in command("backup", "delete", backup, "--yes")
+        assert snapshot.dataset().to_table() == ROWS.sort_by("k")
+
+
 def test_a_snapshot_of_a_past_time_outlives_its_table(client: tamp.Client, command: Command, events: str) -> None:
     def now() -> datetime:
         time.sleep(0.3)
