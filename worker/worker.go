@@ -184,6 +184,9 @@ func (w *worker) attempt(lease *client.Lease) (result Result, err error) {
 	}
 	defer w.logStages(lease, task)()
 	result, err = merger.Merge(lease.Context(), task)
+	if mayCopyOut(task.Job, err) {
+		result, err = task.copyOut(lease.Context(), err)
+	}
 	if err == nil && slices.Contains(result.Files, nil) {
 		err = errors.New("the merger returned a nil file")
 	}

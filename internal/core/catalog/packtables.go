@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/packname"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -55,6 +56,18 @@ func (t *Table) OpenCopies() (n int) {
 		}
 	}
 	return n
+}
+
+// HasPackedInput reports whether any of the job's files is in a pack.
+func (j *Job) HasPackedInput() bool {
+	for run := range runstore.Each(j.inputs) {
+		for f := range run.EachFile() {
+			if table.IsPacked(f) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // VersionAndRevision costs less than Info.

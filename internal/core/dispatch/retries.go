@@ -80,6 +80,9 @@ func backoff(j *catalog.Job) time.Duration {
 		return firstBackoff << min(n-freeRetries-1, 16)
 	}
 	switch {
+	case trouble.GetQuarantined() && trouble.GetStrikes() == 0 && j.HasPackedInput():
+		// Tried alone, a sound file is copied out of its pack, which other tables' erasures may wait for.
+		return min(doubling(trouble.GetOutages()), maxOutageBackoff)
 	case staysUnmerged(j):
 		return never
 	case trouble.GetCause() == tampv1.ReleaseCause_RELEASE_CAUSE_NO_ROOM:
