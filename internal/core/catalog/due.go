@@ -7,7 +7,7 @@ import (
 )
 
 func (rd *Reader) garbageOf(t *Table) *table.GarbageFacts {
-	return &table.GarbageFacts{Image: t.state.ImageWith(t.state.RunList.FrozenOutputs()), NumberedIn: rd.Incarnation(), Dueness: rd.holds.dueOf(t), Deletable: rd.history.deletableThrough(t), Claim: rd.holds.oldClaimOn(t.state.TableID), Holds: rd.holds.backups.Holds}
+	return &table.GarbageFacts{Image: t.state.ImageWith(t.state.RunList.FrozenOutputs()), NumberedIn: rd.Incarnation(), Dueness: rd.holds.dueOf(t), Deletable: rd.history.deletableThrough(t), Claim: rd.holds.oldClaimOn(t.state.TableID), Holds: rd.holds.backups.Holds, IsGivenUp: rd.history.givenUpTest()}
 }
 
 func (hs *holdSet) dueOf(t *Table) table.Dueness {
@@ -118,4 +118,12 @@ func (rd *Reader) HeldGarbage() []*table.GarbageFacts {
 		}
 	}
 	return held
+}
+
+func (hist *shardHistory) givenUpTest() func(path string) bool {
+	record := hist.GivenUpFiles()
+	if len(record.GetHashes()) == 0 {
+		return nil
+	}
+	return func(path string) bool { return IsGivenUp(record, path) }
 }

@@ -19,6 +19,8 @@ type GarbageFacts struct {
 	Claim     *wire.OldClaim
 	// The shard's backups, oldest first.
 	Holds []*wire.BackupHold
+	// IsGivenUp reports whether an operator has gone on without a file. It is nil if there is no such file.
+	IsGivenUp func(path string) bool
 }
 
 // Dueness says which of a table's removals have waited out the delete delay, every pin and every edition.

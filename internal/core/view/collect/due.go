@@ -26,7 +26,7 @@ type Garbage struct {
 	lastWaiting map[runstore.Origin]uint64
 	searched    uint64
 	// What each of the Holds keeps, once that has been asked.
-	backups []*backupCopy
+	backups map[backupKey]*backupCopy
 }
 
 // OpenGarbage returns a view of each table's garbage.

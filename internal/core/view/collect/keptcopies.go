@@ -32,8 +32,13 @@ type backupCopy struct {
 	unsummed uint64
 }
 
+type backupKey struct {
+	hold          *wire.BackupHold
+	sparesGivenUp bool
+}
+
 // nextBackup returns the oldest backup from after a successor's commit, or nil.
-func (g *Garbage) nextBackup(by runstore.Successor) *backupCopy {
+func (g *Garbage) nextBackup(by runstore.Successor, sparesGivenUp bool) *backupCopy {
 	if by.From.Counter == 0 || by.At.Position == 0 && by.In == nil {
 		return nil
 	}
@@ -48,21 +53,25 @@ func (g *Garbage) nextBackup(by runstore.Successor) *backupCopy {
 	if next < 0 {
 		return nil
 	}
-	if g.backups == nil {
-		g.backups = make([]*backupCopy, len(g.Holds))
+	key := backupKey{g.Holds[next], sparesGivenUp && g.IsGivenUp != nil}
+	if g.backups[key] == nil {
+		if g.backups == nil {
+			g.backups = map[backupKey]*backupCopy{}
+		}
+		g.backups[key] = g.copyIn(key)
 	}
-	if g.backups[next] == nil {
-		g.backups[next] = g.copyIn(g.Holds[next])
-	}
-	return g.backups[next]
+	return g.backups[key]
 }
 
-func (g *Garbage) copyIn(hold *wire.BackupHold) *backupCopy {
-	b := &backupCopy{hold: hold, latestIn: map[runstore.Cell]uint64{}}
-	for k := range g.Image.Kept().NamedIn(hold.Number) {
+func (g *Garbage) copyIn(key backupKey) *backupCopy {
+	b := &backupCopy{hold: key.hold, latestIn: map[runstore.Cell]uint64{}}
+	for k := range g.Image.Kept().NamedIn(b.hold.Number) {
 		by, packed := k.Parse()
 		for run := range runstore.Each(packed) {
 			for f := range run.EachFile() {
+				if key.sparesGivenUp && g.IsGivenUp(g.Image.Path(f.Origin, f.Name)) {
+					continue
+				}
 				b.files = append(b.files, *f)
 				if by.At.Position != 0 {
 					b.latestIn[by.At.Cell] = max(b.latestIn[by.At.Cell], f.Origin.Counter)
@@ -80,10 +89,10 @@ func (g *Garbage) copyIn(hold *wire.BackupHold) *backupCopy {
 
 // keptCopiesOf returns the files that have left the table, and in which the next backup may have a successor's rows.
 //
-// A backup that is known to lack files never will be whole, so it holds nothing back whose rows the table has, as after a rebuild.
-func (g *Garbage) keptCopiesOf(by runstore.Successor, areLive bool) []*tampv1.File {
-	b := g.nextBackup(by)
-	if b == nil || areLive && b.hold.At.GetLacksFiles() {
+// An operator may have given up one of those as lost. It holds nothing back if the table has the rows, as it does after a rebuild.
+func (g *Garbage) keptCopiesOf(by runstore.Successor, rowsAreLive bool) []*tampv1.File {
+	b := g.nextBackup(by, rowsAreLive)
+	if b == nil {
 		return nil
 	}
 	n := sort.Search(len(b.files), func(i int) bool { return b.files[i].Origin.Counter < by.From.Counter })
@@ -103,9 +112,9 @@ func (g *Garbage) spareLaterHeirs(removal *Removal, by runstore.Successor) {
 		return
 	}
 	by = g.Image.SuccessorNow(by)
-	b := g.nextBackup(by)
+	b := g.nextBackup(by, true)
 	// In a cell that was replaced or joined, a file of any token may have the rows.
-	if _, since := g.Image.HeirsSince(by); b == nil || b.hold.At.GetLacksFiles() || since == 0 || b.unsummed >= by.From.Counter {
+	if _, since := g.Image.HeirsSince(by); b == nil || g.IsGivenUp != nil || since == 0 || b.unsummed >= by.From.Counter {
 		return
 	}
 	var named []*tampv1.File
