@@ -14,8 +14,24 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// ListDeletions implements tampv1.TampServer. A table's source and its copies may be in any shard, so the node that was asked joins their answers.
+// ListDeletions implements tampv1.TampServer.
 func (s *Service) ListDeletions(ctx context.Context, req *tampv1.ListDeletionsRequest) (*tampv1.DeletionList, error) {
+	list, err := s.joinDeletions(ctx, req)
+	prefix := access.CallerOf(ctx).Tables
+	for _, d := range list.GetDeletions() {
+		d.KeptBy = catalog.ConfineKeeper(d.KeptBy, prefix)
+	}
+	for _, remains := range list.GetCopies() {
+		// The others are shared with the catalog.
+		if remains.KeptBy != "" {
+			remains.KeptBy = catalog.ConfineKeeper(remains.KeptBy, prefix)
+		}
+	}
+	return list, err
+}
+
+// joinDeletions asks the shards of a table, its sources and its copies.
+func (s *Service) joinDeletions(ctx context.Context, req *tampv1.ListDeletionsRequest) (*tampv1.DeletionList, error) {
 	if req.Copies || req.RemainsOf != 0 {
 		return s.askAboutCopies(ctx, req)
 	}

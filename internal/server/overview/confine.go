@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/quarrystone/tamp/internal/core/catalog"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -40,6 +41,9 @@ func Confine(node *tampv1.NodeStatus, prefix string) {
 	}
 	if d := node.Detail; d != nil {
 		d.Backlogs = nil
+		for _, f := range d.GetDiagnosis().GetFindings() {
+			f.Text = catalog.ConfineKeeper(f.Text, prefix)
+		}
 		d.DeepCells = slices.DeleteFunc(d.DeepCells, func(c *tampv1.DeepCell) bool { return !strings.HasPrefix(c.Table, prefix) })
 		d.HeldBackTables = slices.DeleteFunc(d.HeldBackTables, func(t *tampv1.HeldBackTable) bool { return !strings.HasPrefix(t.Table, prefix) })
 		d.WorstTables = slices.DeleteFunc(d.WorstTables, func(t *tampv1.Table) bool { return !strings.HasPrefix(t.GetSpec().GetName(), prefix) })
