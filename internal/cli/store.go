@@ -6,7 +6,9 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"time"
 
+	"github.com/quarrystone/tamp/internal/core/chainstate"
 	"github.com/quarrystone/tamp/internal/dev/store"
 	"github.com/quarrystone/tamp/internal/server/access"
 )
@@ -20,17 +22,18 @@ func (c *storeCmd) Run(ctx context.Context, out *console) error {
 		scheme, certFile, keyFile = "https://", filepath.Join(c.Secrets, access.CertFile), filepath.Join(c.Secrets, access.KeyFile)
 	}
 	return store.Run(ctx, store.Config{
-		CertFile:   certFile,
-		KeyFile:    keyFile,
-		Dir:        c.Data,
-		Listen:     c.Listen,
-		Bucket:     c.Bucket,
-		AccessKey:  os.Getenv("AWS_ACCESS_KEY_ID"),
-		SecretKey:  os.Getenv("AWS_SECRET_ACCESS_KEY"),
-		NoSync:     c.NoSync,
-		PlainFiles: c.PlainFiles,
-		Logger:     c.logger(out),
-		Insecure:   c.Insecure,
+		CertFile:    certFile,
+		KeyFile:     keyFile,
+		Dir:         c.Data,
+		Listen:      c.Listen,
+		Bucket:      c.Bucket,
+		AccessKey:   os.Getenv("AWS_ACCESS_KEY_ID"),
+		SecretKey:   os.Getenv("AWS_SECRET_ACCESS_KEY"),
+		NoSync:      c.NoSync,
+		PlainFiles:  c.PlainFiles,
+		HoldWhenNew: chainstate.DefaultLeaseMs * time.Millisecond,
+		Logger:      c.logger(out),
+		Insecure:    c.Insecure,
 		Ready: func(address string) {
 			c.logger(out).Info("serving", "endpoint", scheme+address, "bucket", c.Bucket, "sync", !c.NoSync)
 		},

@@ -492,3 +492,25 @@ func TestAWorkerThatStartsWhileLooksHangBringsReadsBackAtOnce(t *testing.T) {
 		time.Sleep(storeLease)
 	})
 }
+
+func TestAnUploadThatWentToAWrongStoreIsNotCommittedOnceTheRightOneIsBack(t *testing.T) {
+	inCluster(t, onebox.Options{Members: 3, Shards: 2}, func(c onebox.Table) {
+		c.Ingest(1)
+		time.Sleep(aWhile)
+		lease, fromABlock := c.Do(c.BeginIngest()), tokenFromABlock(c)
+		right := c.Store.Mount(onebox.Disk{})
+		time.Sleep(time.Minute)
+		uploads := []onebox.Upload{c.Upload(lease, 1), c.Upload(fromABlock, 1)}
+		if acknowledges(c, uploads[0]) {
+			c.T.Fatal("the commit did not wait")
+		}
+		c.Store.Mount(right)
+		time.Sleep(time.Minute)
+		for _, upload := range uploads {
+			if verdict := c.Ask(upload.Commit).GetVerdict(); verdict.GetKind() != tampv1.VerdictKind_VERDICT_KIND_LATE {
+				c.T.Errorf("the store lacks %s, and its commit got %v", upload.Path, verdict)
+			}
+		}
+		wantService(c, time.Second)
+	})
+}

@@ -72,6 +72,11 @@ func (ap *applier) chainStep(step *wire.ChainStep) *wire.Outcome {
 	default:
 		ap.setChain(ap.history.chain.Step(step))
 	}
+	// An open upload may have gone to the wrong store meanwhile. Its commit has only waited, and would now be acknowledged.
+	if before.SuspectsStore() && !ap.history.chain.SuspectsStore() && ap.Level() >= wire.Level6 {
+		ap.endUploads()
+		ap.leases.cacheVersion++
+	}
 	if before.HasLost() && !ap.history.chain.HasLost() {
 		ap.history.spareUploads()
 	}

@@ -135,7 +135,7 @@ func TestAMendPassesOverAMemberWithNoRoom(t *testing.T) {
 			had := len(ShardsOf(f.Placement, full))
 			f.run(200)
 			if len(ShardsOf(f.Placement, 1)) > 0 || len(ShardsOf(f.Placement, full)) > had || zones[0] != ' ' && f.crowding() > 1 {
-				t.Errorf("zones %q, n%d is full: the placement is %v", zones, full, f.Placement.Shards)
+				t.Errorf("zones %q, n%d is full: the placement is %v", zones, full, f.Shards)
 			}
 		}
 	}

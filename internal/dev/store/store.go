@@ -17,6 +17,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"sync"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -56,6 +57,8 @@ type Config struct {
 	NoSync bool
 	// PlainFiles keeps every object a file, and moves those of the database to files at the start.
 	PlainFiles bool
+	// HoldWhenNew is how long a bucket that this start has made keeps the files of tables waiting, unless a cluster takes it.
+	HoldWhenNew time.Duration
 	// Logger may be nil.
 	Logger *slog.Logger
 	// CertFile and KeyFile, if set, turn TLS on.
@@ -109,6 +112,9 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	if err := settleDatabases(withDatabase, logger); err != nil {
 		return fmt.Errorf("opening %s: %w", cfg.Dir, err)
+	}
+	if _, err := files.Posix.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: &cfg.Bucket}); err == nil {
+		cfg.HoldWhenNew = 0
 	}
 	if err := ensureBucket(ctx, files.Posix, cfg.Bucket, cfg.AccessKey); err != nil {
 		return fmt.Errorf("making bucket %q in %s: %w", cfg.Bucket, cfg.Dir, err)
@@ -164,6 +170,7 @@ func serve(ctx context.Context, cfg Config, address string, files *backend) erro
 		MultipartMaxParts: 10000,
 		S3Options: []s3api.Option{
 			s3api.WithOnListen(ready),
+			s3api.WithMiddleware("/", holdFilesOfTables(ctx, cfg.HoldWhenNew, cmp.Or(cfg.Logger, slog.Default()))),
 			s3api.WithMiddleware("/", receiveBody),
 			s3api.WithMiddleware("/", refuseConditionalCopy),
 			s3api.WithMiddleware("/", newFront(files, cfg.AccessKey, cfg.SecretKey).handle),

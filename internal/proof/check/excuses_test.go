@@ -136,6 +136,18 @@ func TestAnExcuseCoversOnlyWhatItExplains(t *testing.T) {
 			}
 			s.renew(l, late)
 		}},
+		{"a wrong store ends no later lease", "lease ended early", func(s *script, excused bool) {
+			a, b := s.ingest(), s.ingest()
+			if !excused {
+				s.fault(&Fault{Effect: Effect_EFFECT_WRONG_STORE})
+				s.idle(2 * time.Second)
+			}
+			l := s.poll(a, b)
+			if excused {
+				s.fault(&Fault{Effect: Effect_EFFECT_WRONG_STORE})
+			}
+			s.renew(l, late)
+		}},
 		{"an erasure keeps the version only if its cell has merged to nothing", "version went back", func(s *script, excused bool) {
 			// An earlier run that merged to nothing excuses no later erasure.
 			earlier := s.grant(pollCall(), &tampv1.Job{Id: 8, Attempt: 1, MayDropTombstones: true, Inputs: []*tampv1.Run{s.ingestKeys("z=")}})

@@ -182,11 +182,14 @@ func (c *Checker) overriddenFrom(l *lease) time.Duration {
 	return from
 }
 
-// closedFrom is overriddenFrom for moves of the store too, which spare pins.
+// closedFrom is overriddenFrom for moves of the store and wrong stores too, which spare pins.
 func (c *Checker) closedFrom(l *lease) time.Duration {
 	from := c.overriddenFrom(l)
 	for _, f := range c.faults {
-		if f.effect == Effect_EFFECT_STORE_MOVE && l.kind != pin && l.granted.sent <= f.received {
+		moved := f.effect == Effect_EFFECT_STORE_MOVE && l.granted.sent <= f.received
+		// A leader may report a wrong store just after the right one is back.
+		wrong := f.effect == Effect_EFFECT_WRONG_STORE && l.granted.sent-time.Second <= f.received
+		if l.kind != pin && (moved || wrong) {
 			from = min(from, f.sent)
 		}
 	}

@@ -41,6 +41,8 @@ type group struct {
 	fullSince time.Duration
 	// unleasedSince is when its leader lost the store lease, or 0.
 	unleasedSince time.Duration
+	// clearedMark names the last news of lost links after which it has found its store sound again.
+	clearedMark uint64
 	// adoptedThrough is the index by which it last took a state from a store.
 	adoptedThrough uint64
 	// adoptedAs is the incarnation that it then began, which tells a replay of that entry from another adoption.

@@ -94,6 +94,7 @@ func (h *host) inspectChain() {
 	}
 	h.inspectFloor(before)
 	h.noteSuccession(before)
+	h.noteClearedStore(before)
 	if c := h.shard.Catalog(); h.leads() {
 		if h.group.id == catalog.ClusterShard {
 			h.store = h.storeAt(c.Reader().Settings().GetStore())

@@ -139,6 +139,15 @@ func (h *host) inspectStoreLease() {
 	}
 }
 
+// noteClearedStore tells the checker that a shard has just ended the uploads which may have gone to a wrong store.
+func (h *host) noteClearedStore(before chainstate.State) {
+	if g := h.group; before.SuspectsStore() && !h.chain.SuspectsStore() && g.clearedMark != h.chain.RollbacksMark() {
+		g.clearedMark = h.chain.RollbacksMark()
+		h.reach("uploads end after a wrong store")
+		h.recordFault(&check.Fault{Kind: "wrong store", Effect: check.Effect_EFFECT_WRONG_STORE, Shard: &g.id}, h.now, 0)
+	}
+}
+
 // A succession is a recovery's first link in one shard.
 type succession struct {
 	in   *store
