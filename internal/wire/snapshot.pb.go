@@ -485,9 +485,13 @@ type TableHeader struct {
 	// The table's version when the shard rose to level 2. No cell that was emptied until then is listed.
 	Level1Version uint64 `protobuf:"varint,163,opt,name=level1_version,json=level1Version,proto3" json:"level1_version,omitempty"`
 	// Only in a checkpoint: the table's totals, and where its runs are saved.
-	Stored        []byte `protobuf:"bytes,400,opt,name=stored,proto3" json:"stored,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Stored []byte `protobuf:"bytes,400,opt,name=stored,proto3" json:"stored,omitempty"`
+	// Only in a checkpoint, from level 6: where the producers are saved that this header does not list, and the totals of all.
+	StoredProducers []byte `protobuf:"bytes,780,opt,name=stored_producers,json=storedProducers,proto3" json:"stored_producers,omitempty"`
+	// Only in an EpochUndo, from level 6: the producers are left out, and those that have changed are listed there.
+	LacksProducers bool `protobuf:"varint,781,opt,name=lacks_producers,json=lacksProducers,proto3" json:"lacks_producers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TableHeader) Reset() {
@@ -861,6 +865,20 @@ func (x *TableHeader) GetStored() []byte {
 		return x.Stored
 	}
 	return nil
+}
+
+func (x *TableHeader) GetStoredProducers() []byte {
+	if x != nil {
+		return x.StoredProducers
+	}
+	return nil
+}
+
+func (x *TableHeader) GetLacksProducers() bool {
+	if x != nil {
+		return x.LacksProducers
+	}
+	return false
 }
 
 // A cell that lost its last run, and with it the version of its last write.
@@ -1248,7 +1266,7 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\rretired_files\x18\x02 \x01(\x04R\fretiredFiles\x12%\n" +
 	"\x0eexpired_leases\x18\x03 \x01(\x04R\rexpiredLeases\x12%\n" +
 	"\x0eingested_bytes\x18\x04 \x01(\x04R\ringestedBytes\x12!\n" +
-	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\xe6\x0e\n" +
+	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\xbc\x0f\n" +
 	"\vTableHeader\x12&\n" +
 	"\x0eingested_bytes\x18\x96\x01 \x01(\x04R\ringestedBytes\x12\x1e\n" +
 	"\n" +
@@ -1301,7 +1319,9 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\aemptied\x18\xa1\x01 \x03(\v2\x16.tamp.wire.EmptiedCellR\aemptied\x12,\n" +
 	"\x11forgotten_written\x18\xa2\x01 \x01(\x04R\x10forgottenWritten\x12&\n" +
 	"\x0elevel1_version\x18\xa3\x01 \x01(\x04R\rlevel1Version\x12\x17\n" +
-	"\x06stored\x18\x90\x03 \x01(\fR\x06stored\"\xa6\x01\n" +
+	"\x06stored\x18\x90\x03 \x01(\fR\x06stored\x12*\n" +
+	"\x10stored_producers\x18\x8c\x06 \x01(\fR\x0fstoredProducers\x12(\n" +
+	"\x0flacks_producers\x18\x8d\x06 \x01(\bR\x0elacksProducers\"\xa6\x01\n" +
 	"\vEmptiedCell\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\tR\tpartition\x12\x16\n" +
 	"\x06window\x18\x02 \x01(\x12R\x06window\x12\x18\n" +

@@ -451,6 +451,27 @@ func (m *TableHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf5
 	}
+	if m.LacksProducers {
+		i--
+		if m.LacksProducers {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0xe8
+	}
+	if len(m.StoredProducers) > 0 {
+		i -= len(m.StoredProducers)
+		copy(dAtA[i:], m.StoredProducers)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StoredProducers)))
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.GuardedVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GuardedVersion))
 		i--
@@ -1599,6 +1620,13 @@ func (m *TableHeader) SizeVT() (n int) {
 	}
 	if m.GuardedVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.GuardedVersion))
+	}
+	l = len(m.StoredProducers)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LacksProducers {
+		n += 3
 	}
 	if m.ReadAgainIn != 0 {
 		n += 6
@@ -3993,6 +4021,60 @@ func (m *TableHeader) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 780:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoredProducers", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StoredProducers = append(m.StoredProducers[:0], dAtA[iNdEx:postIndex]...)
+			if m.StoredProducers == nil {
+				m.StoredProducers = []byte{}
+			}
+			iNdEx = postIndex
+		case 781:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksProducers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksProducers = bool(v != 0)
 		case 782:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReadAgainIn", wireType)

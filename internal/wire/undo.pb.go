@@ -77,7 +77,9 @@ type EpochUndo struct {
 	Tables []*TableHeader `protobuf:"bytes,3,rep,name=tables,proto3" json:"tables,omitempty"`
 	Runs   []*FormerRun   `protobuf:"bytes,4,rep,name=runs,proto3" json:"runs,omitempty"`
 	// The hashes of the paths that were imported later.
-	Imports       []uint64 `protobuf:"fixed64,5,rep,packed,name=imports,proto3" json:"imports,omitempty"`
+	Imports []uint64 `protobuf:"fixed64,5,rep,packed,name=imports,proto3" json:"imports,omitempty"`
+	// From level 6.
+	Producers     []*FormerProducer `protobuf:"bytes,780,rep,name=producers,proto3" json:"producers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -147,6 +149,90 @@ func (x *EpochUndo) GetImports() []uint64 {
 	return nil
 }
 
+func (x *EpochUndo) GetProducers() []*FormerProducer {
+	if x != nil {
+		return x.Producers
+	}
+	return nil
+}
+
+// A Producer before its first change in an epoch. The sequence is 0 if the table did not have it.
+type FormerProducer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	First         []byte                 `protobuf:"bytes,4,opt,name=first,proto3" json:"first,omitempty"`
+	Recent        []byte                 `protobuf:"bytes,5,opt,name=recent,proto3" json:"recent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerProducer) Reset() {
+	*x = FormerProducer{}
+	mi := &file_internal_wire_undo_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerProducer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerProducer) ProtoMessage() {}
+
+func (x *FormerProducer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_undo_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerProducer.ProtoReflect.Descriptor instead.
+func (*FormerProducer) Descriptor() ([]byte, []int) {
+	return file_internal_wire_undo_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FormerProducer) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *FormerProducer) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *FormerProducer) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *FormerProducer) GetFirst() []byte {
+	if x != nil {
+		return x.First
+	}
+	return nil
+}
+
+func (x *FormerProducer) GetRecent() []byte {
+	if x != nil {
+		return x.Recent
+	}
+	return nil
+}
+
 type FormerRun struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -158,7 +244,7 @@ type FormerRun struct {
 
 func (x *FormerRun) Reset() {
 	*x = FormerRun{}
-	mi := &file_internal_wire_undo_proto_msgTypes[2]
+	mi := &file_internal_wire_undo_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -170,7 +256,7 @@ func (x *FormerRun) String() string {
 func (*FormerRun) ProtoMessage() {}
 
 func (x *FormerRun) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_undo_proto_msgTypes[2]
+	mi := &file_internal_wire_undo_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -183,7 +269,7 @@ func (x *FormerRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerRun.ProtoReflect.Descriptor instead.
 func (*FormerRun) Descriptor() ([]byte, []int) {
-	return file_internal_wire_undo_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_undo_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FormerRun) GetTable() uint64 {
@@ -206,14 +292,21 @@ const file_internal_wire_undo_proto_rawDesc = "" +
 	"\n" +
 	"\x18internal/wire/undo.proto\x12\ttamp.wire\x1a\x1cinternal/wire/snapshot.proto\"4\n" +
 	"\x04Undo\x12,\n" +
-	"\x06epochs\x18\x01 \x03(\v2\x14.tamp.wire.EpochUndoR\x06epochs\"\xb2\x01\n" +
+	"\x06epochs\x18\x01 \x03(\v2\x14.tamp.wire.EpochUndoR\x06epochs\"\xec\x01\n" +
 	"\tEpochUndo\x12\x12\n" +
 	"\x04hold\x18\x01 \x01(\x04R\x04hold\x12\x1d\n" +
 	"\n" +
 	"last_table\x18\x02 \x01(\x04R\tlastTable\x12.\n" +
 	"\x06tables\x18\x03 \x03(\v2\x16.tamp.wire.TableHeaderR\x06tables\x12(\n" +
 	"\x04runs\x18\x04 \x03(\v2\x14.tamp.wire.FormerRunR\x04runs\x12\x18\n" +
-	"\aimports\x18\x05 \x03(\x06R\aimports\"K\n" +
+	"\aimports\x18\x05 \x03(\x06R\aimports\x128\n" +
+	"\tproducers\x18\x8c\x06 \x03(\v2\x19.tamp.wire.FormerProducerR\tproducers\"\x84\x01\n" +
+	"\x0eFormerProducer\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x14\n" +
+	"\x05first\x18\x04 \x01(\fR\x05first\x12\x16\n" +
+	"\x06recent\x18\x05 \x01(\fR\x06recent\"K\n" +
 	"\tFormerRun\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12(\n" +
 	"\x10place_and_record\x18\x02 \x01(\fR\x0eplaceAndRecordB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
@@ -230,22 +323,24 @@ func file_internal_wire_undo_proto_rawDescGZIP() []byte {
 	return file_internal_wire_undo_proto_rawDescData
 }
 
-var file_internal_wire_undo_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_wire_undo_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_wire_undo_proto_goTypes = []any{
-	(*Undo)(nil),        // 0: tamp.wire.Undo
-	(*EpochUndo)(nil),   // 1: tamp.wire.EpochUndo
-	(*FormerRun)(nil),   // 2: tamp.wire.FormerRun
-	(*TableHeader)(nil), // 3: tamp.wire.TableHeader
+	(*Undo)(nil),           // 0: tamp.wire.Undo
+	(*EpochUndo)(nil),      // 1: tamp.wire.EpochUndo
+	(*FormerProducer)(nil), // 2: tamp.wire.FormerProducer
+	(*FormerRun)(nil),      // 3: tamp.wire.FormerRun
+	(*TableHeader)(nil),    // 4: tamp.wire.TableHeader
 }
 var file_internal_wire_undo_proto_depIdxs = []int32{
 	1, // 0: tamp.wire.Undo.epochs:type_name -> tamp.wire.EpochUndo
-	3, // 1: tamp.wire.EpochUndo.tables:type_name -> tamp.wire.TableHeader
-	2, // 2: tamp.wire.EpochUndo.runs:type_name -> tamp.wire.FormerRun
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 1: tamp.wire.EpochUndo.tables:type_name -> tamp.wire.TableHeader
+	3, // 2: tamp.wire.EpochUndo.runs:type_name -> tamp.wire.FormerRun
+	2, // 3: tamp.wire.EpochUndo.producers:type_name -> tamp.wire.FormerProducer
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_undo_proto_init() }
@@ -260,7 +355,7 @@ func file_internal_wire_undo_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_undo_proto_rawDesc), len(file_internal_wire_undo_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

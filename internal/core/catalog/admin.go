@@ -106,7 +106,13 @@ func (t *Table) asCreated(spec *tampv1.TableSpec) *tampv1.TableSpec {
 
 func (ts *tableSet) name(t *Table) {
 	ts.byName[t.state.Spec.GetName()] = t.state.TableID
+	ts.namesInOrder.Set(t.state.Spec.GetName(), t.state.TableID)
 	ts.formats[t.state.Spec.GetFormat()]++
+}
+
+func (ts *tableSet) unname(name string) {
+	delete(ts.byName, name)
+	ts.namesInOrder.Delete(name)
 }
 
 func (ap *applier) tableChanged(t *Table) {

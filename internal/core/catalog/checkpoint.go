@@ -155,6 +155,8 @@ func (ts *tableSet) loadShelves(r *snapshotReader) error {
 func (st *Storage) Move(lane segment.Lane, owner uint64, at segment.Ref, item string) (done bool) {
 	return st.pager.Try(func() {
 		switch {
+		case owner&producersOwner != 0:
+			st.moveProducers(owner, at, item)
 		case lane == segment.Queues:
 			st.moveQueued(owner, at, item)
 		case owner == ledgerOwner:
@@ -173,6 +175,7 @@ func (st *Storage) Move(lane segment.Lane, owner uint64, at segment.Ref, item st
 func (st *Storage) EachRef(visit func(segment.Ref)) {
 	for t := range st.tables.TablesAfter(0) {
 		t.state.RunList.EachRef(visit)
+		t.state.Producers.EachRef(visit)
 	}
 	for i := range st.tables.shedding.discarded {
 		st.tables.shedding.discarded[i].EachRef(visit)

@@ -3,10 +3,13 @@ package catalog
 import (
 	"fmt"
 	"io"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
 	"unsafe"
+
+	"github.com/tidwall/btree"
 
 	"github.com/quarrystone/tamp/internal/core/intact"
 	"github.com/quarrystone/tamp/internal/core/rules"
@@ -92,14 +95,15 @@ func TestAProducerWithAFlippedBitIsNeverAnsweredFromOrSaved(t *testing.T) {
 			names := make([][]byte, producers)
 			for i := range names {
 				names[i] = []byte(name(i))
-				tbl.state.SetProducer(unsafe.String(&names[i][0], 4), table.Producer{Sequence: 1})
+				tbl.state.Producers.Set(unsafe.String(&names[i][0], 4), table.Producer{Sequence: 1})
 			}
 			if bit < 4*8 {
 				names[victim][bit/8] ^= 1 << (bit % 8)
 			} else {
-				p, _ := tbl.state.ProducerMap.Get(name(victim))
+				recent := (*btree.Map[string, table.Producer])(reflect.ValueOf(tbl.state.Producers).FieldByName("recent").UnsafePointer())
+				p, _ := recent.Get(name(victim))
 				p.Sequence ^= 2
-				tbl.state.ProducerMap.Set(name(victim), p)
+				recent.Set(name(victim), p)
 			}
 			for i := range producers {
 				var got uint64

@@ -56,7 +56,7 @@ func (d *digests) hash(m savedMessage) uint64 {
 func (ts *tableSet) digestOf(t *Table) uint64 {
 	header := t.state.Header()
 	header.Emptied = nil
-	return table.Mix(t.state.Digest(), ts.digests.hash(header), t.state.SummarySum, t.state.Emptied.Sum, t.state.Kept.Lingering.Digest(), t.state.Kept.Recent.Digest(), t.state.UnneededLog.Digest())
+	return table.Mix(t.state.Digest(), ts.digests.hash(header), t.state.Producers.SummarySum(), t.state.Emptied.Sum, t.state.Kept.Lingering.Digest(), t.state.Kept.Recent.Digest(), t.state.UnneededLog.Digest())
 }
 
 // digestOfRest covers all but the tables.

@@ -129,10 +129,10 @@ func TestEveryFieldOfATableIsClassedAsTravellingOrNot(t *testing.T) {
 	t.Parallel()
 	const (
 		// Each of the three must carry these, or say in the manual why it does not.
-		travels = "Spec RunList Retention UnretainedWindowSeconds Joining ProducerMap Deletions"
+		travels = "Spec RunList Retention UnretainedWindowSeconds Joining Producers Deletions"
 		// A clone carries these. The others refuse such a table, or start afresh.
 		cloned  = "MergingPaused Importing ImportName DeletedRows"
-		derived = "CachedSpec Size Pairs LowestWindow ProducerSum SummarySum DownsamplingLeft"
+		derived = "CachedSpec Size Pairs LowestWindow DownsamplingLeft"
 		// These are about one table's own history and files.
 		stays = "Root TableID Version Revision LastPosition OptionsRevision Incarnation Dropped DeletingPaused Exported IngestedBytes MergedBytes WritesSum JobCount QuarantinedCount " +
 			"Builds Garbage Condemned ImportedRuns ImportBegan ImportedUnder Borrowed BorrowingKnown ChangedElsewhere WasHandedOver UnneededLog Kept Marked Emptied ForcedMerges RecentAlters ForgetMs GuardedVersion ReadAgainIn PacksEndedAt AddColumnsBefore"

@@ -122,8 +122,8 @@ func (ap *applier) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
 	ap.notePacks(t, packsThrough)
 	ap.endDeletionsOfDropped(t)
 	ap.leases.cacheVersion++
-	t.state.ProducerMap, t.state.ProducerSum, t.state.SummarySum = table.NewProducers(), 0, 0
-	delete(ap.tables.byName, req.GetTable())
+	ap.discardProducers(t)
+	ap.tables.unname(req.GetTable())
 	ap.tables.droppedIDs.add(req.GetTable(), t.state.TableID)
 	t.state.ForcedMerges, t.state.RecentAlters, t.state.Emptied = nil, nil, table.EmptiedCells{}
 	t.state.Spec = table.CloneMessage(t.state.Spec)

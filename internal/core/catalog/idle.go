@@ -3,6 +3,8 @@ package catalog
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/tidwall/btree"
@@ -17,7 +19,7 @@ import (
 // A table that nobody has used for a while goes to sleep: all that is left of it in memory is its packed header, on a
 // shelf, and its id in the catalog's indexes. Looking it up wakes it, which takes no read. Each replica has its own sleepers.
 
-// Packing more producers than this would hold up the loop.
+// Packing more producers than this would hold up the loop. Those that are on disk do not count.
 const maxProducersOfASleeper = 1024
 
 // table returns a table, dropped or not, or nil.
@@ -70,13 +72,14 @@ func (ts *tableSet) wake(t *Table) {
 	ts.awake.Set(t.state.TableID, t)
 	ts.awakeInOrder.Set(t.state.TableID, t)
 	ts.sleepers.count(t, -1)
+	ts.countProducers(t)
 	t.asleep, t.digested, t.ranked = false, ts.digestOf(t), rankOf(t)
 }
 
 // maySleep reports whether a table's header says all there is to it, and nothing points to it.
 func (lb *leaseBook) maySleep(t *Table) bool {
 	busy := len(t.jobList)+len(t.merges)+lb.open.holders.byTable[t.state.TableID] > 0 || t.history != nil || t.Tidying()
-	return !busy && t.state.RunList.Saved() && t.state.QueuesSaved() && t.state.ProducerMap.Len() <= maxProducersOfASleeper && !lb.observer.Uses(t)
+	return !busy && t.state.RunList.Saved() && t.state.QueuesSaved() && t.producerBytes == 0 && t.state.Producers.InMemory() <= maxProducersOfASleeper && !lb.observer.Uses(t)
 }
 
 func (ts *tableSet) sleep(t *Table) {
@@ -123,6 +126,35 @@ func (ts *tableSet) TablesAfter(id TableID) func(yield func(*Table) bool) {
 	return func(yield func(*Table) bool) {
 		for id := range idsAfter(id, &ts.awakeInOrder, &ts.shelves, (*shelf).all) {
 			if !yield(ts.peek(id)) {
+				return
+			}
+		}
+	}
+}
+
+// A prefix with more tables than this is not worth looking up by name, since each page of a walk would sort them all.
+const maxTablesOfANarrowPrefix = 4096
+
+// TablesUnder is TablesAfter for a reader that wants only the tables whose names start with a prefix, and no dropped one.
+// It may yield others too.
+func (rd *Reader) TablesUnder(prefix string, after TableID) func(yield func(*Table) bool) {
+	if prefix == "" {
+		return rd.tables.TablesAfter(after)
+	}
+	var ids []TableID
+	rd.tables.namesInOrder.Ascend(prefix, func(name string, id TableID) bool {
+		if strings.HasPrefix(name, prefix) {
+			ids = append(ids, id)
+		}
+		return strings.HasPrefix(name, prefix) && len(ids) <= maxTablesOfANarrowPrefix
+	})
+	if len(ids) > maxTablesOfANarrowPrefix {
+		return rd.tables.TablesAfter(after)
+	}
+	slices.Sort(ids)
+	return func(yield func(*Table) bool) {
+		for _, id := range ids {
+			if id > after && !yield(rd.tables.peek(id)) {
 				return
 			}
 		}

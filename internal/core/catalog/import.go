@@ -198,7 +198,7 @@ func (t *Table) judgeImportDuringRestore(req *tampv1.ImportRequest) *wire.Outcom
 // judgeImportName keeps imports apart, so that the end of one never passes off a part of another as all of it.
 func (ss *shardState) judgeImportName(t *Table, req *tampv1.ImportRequest, present []bool) *wire.Outcome {
 	adds := slices.Contains(present, false) || slices.ContainsFunc(req.GetSequences(), func(s *tampv1.Sequence) bool {
-		return t.state.ProducerMap == nil || s.GetLast() > t.Sequence(s.GetProducer())
+		return t.state.TableID == 0 || s.GetLast() > t.Sequence(s.GetProducer())
 	})
 	onlyEnds := len(present)+len(req.GetSequences()) == 0 && !req.GetDryRun()
 	switch {

@@ -167,6 +167,7 @@ func (ts *tableSet) indexTable(t *Table) {
 func (ld *loader) addSavedTable(h *wire.TableHeader) *Table {
 	t := ld.applier.addTable(TableID(h.GetId()), h.GetSpec())
 	t.state.Load(h, ld.tables.common())
+	ld.tables.countProducers(t)
 	return t
 }
 

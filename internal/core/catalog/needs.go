@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/runstore"
+	"github.com/quarrystone/tamp/internal/core/segment"
 	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -48,7 +49,7 @@ func (la *lookahead) readyFor(s *step) bool {
 func (la *lookahead) addsToASlab(s *step) bool {
 	r := &s.result
 	return r.Token.Table != 0 && r.Token.Table == r.Table && r.Rare == nil && runstore.IsOne(r.Runs) &&
-		la.tables.slabPool.Has(s.slab.CellHash()) && !la.leases.verdicts.isCold(r.Token.Counter) && !la.history.mayBeReplayOfLost(r)
+		la.tables.slabPool.Has(s.slab.CellHash()) && !la.leases.verdicts.isCold(r.Token.Counter) && !la.history.mayBeReplayOfLost(r) && la.hasProducerInMemory(r)
 }
 
 func (la *lookahead) needs(s *step) {
@@ -97,6 +98,7 @@ func (la *lookahead) needsOfResult(result *wire.Result) {
 	if t == nil {
 		return
 	}
+	la.needsOfProducer(t, result.Producer)
 	la.needsOfAdding(t, result.Runs)
 	la.needsOfRebuild(t, result)
 	if r := result.Rare.GetReplace(); r != nil {
@@ -134,6 +136,9 @@ func (la *lookahead) needsOfImport(req *tampv1.ImportRequest) {
 		for _, run := range req.GetRuns() {
 			la.needsOfEnd(t, rules.CellOf(run))
 		}
+		for _, s := range req.GetSequences() {
+			la.needsOfProducer(t, s.GetProducer())
+		}
 	}
 }
 
@@ -145,6 +150,13 @@ func (la *lookahead) needsOfSalvage(step *wire.SalvageStep) {
 		}
 		if t := la.tables.Table(list.Spec.GetName()); t != nil {
 			la.needsOfAdding(t, string(list.Ingests[0].Runs))
+			judged := list.Ingests[:1]
+			if step.Kind == wire.SalvageStep_KIND_FORECAST {
+				judged = list.Ingests
+			}
+			for _, in := range judged {
+				la.needsOfProducer(t, in.Producer)
+			}
 		}
 	}
 }
@@ -168,6 +180,7 @@ func (la *lookahead) needsOfAlter(cmd *wire.Command) {
 
 func (la *lookahead) needsOfDropTable(req *tampv1.DropTableRequest) {
 	if t := la.tables.table(TableID(req.GetId())); t != nil {
+		t.state.Producers.EachRef(func(segment.Ref) {})
 		t.needsOfDropping(&tampv1.Cells{})
 	}
 }

@@ -183,7 +183,7 @@ func TestAPackedFileCommitsOnlyOnceUnderItsOwnTokensAndCredential(t *testing.T) 
 			return c.send(packedResult(c.leases[1], c.pack, 1), 0)
 		},
 		"a replay of a sequence": func(c *sharedPack) *tampv1.Verdict {
-			c.Reader().Table("u").state.SetProducer("p", table.Producer{Sequence: 1})
+			c.Reader().Table("u").state.Producers.Set("p", table.Producer{Sequence: 1})
 			req := packedResult(c.leases[1], c.pack, 1)
 			req.Producer, req.Sequence = "p", 1
 			return c.send(req, 0)

@@ -33,7 +33,7 @@ func (ap *applier) judgeSequence(l *lease, req *wire.Result) *wire.Outcome {
 			"read the producer's offset, and commit the records from there on", name, p.Sequence, stride.From))
 	case stride.From > p.Sequence:
 		return ap.refuseForGood(l, req, invalid("producer %q is at sequence %d, so %d is next, not %d", name, p.Sequence, p.Sequence+1, stride.To))
-	case p.Sequence == 0 && l.table.state.ProducerMap.Len() >= maxProducers:
+	case p.Sequence == 0 && ap.hasTooManyProducers(l.table, name):
 		return invalid("the table already has %d producers, which is the limit: reuse their names", maxProducers)
 	case stride.From == p.Sequence:
 		return nil
@@ -58,6 +58,23 @@ func (ap *applier) judgeSequence(l *lease, req *wire.Result) *wire.Outcome {
 	v := repeatVerdict(alike && !ap.mayHaveLostRowsOf(l.table, req), wholeFingerprint(req))
 	ap.closeLease(l, v)
 	return v.outcome()
+}
+
+// hasTooManyProducers reports whether a table would be over its limit with some new producers. From level 6, those of restores
+// have a limit of their own, so that a table at the limit can be restored.
+func (sh *shared) hasTooManyProducers(t *Table, added ...string) bool {
+	writers, restorers := t.state.Producers.Counts()
+	for _, name := range added {
+		if table.IsRestorer(name) {
+			restorers++
+		} else {
+			writers++
+		}
+	}
+	if sh.Level() < wire.Level6 {
+		return writers+restorers > maxProducers
+	}
+	return max(writers, restorers) > maxProducers
 }
 
 // wrongOffset is the answer to offsets that leave a gap, or that only partly repeat earlier ones.
@@ -126,13 +143,13 @@ func (ap *applier) advanceProducer(t *Table, req *wire.Result) {
 	for n := uint64(rememberedCommits - 1); len(p.First)+len(p.Recent) > rules.MaxRememberedBytes && ap.Level() >= wire.Level5; n-- {
 		p.Recent = strings.TrimSuffix(p.Recent, table.SkipSummaries(p.Recent, n))
 	}
-	ap.raiseVersion(t)                                  // A version has one set of sequences, even if this result has no rows.
-	t.state.SetProducer(strings.Clone(req.Producer), p) // The name would otherwise keep its whole entry in memory.
+	ap.raiseVersion(t)                                // A version has one set of sequences, even if this result has no rows.
+	ap.setProducer(t, strings.Clone(req.Producer), p) // The name would otherwise keep its whole entry in memory.
 }
 
 // judgeSequences refuses to raise a sequence in a table that has been written to: a writer's next rows would pass for duplicates.
 func (ss *shardState) judgeSequences(t *Table, sequences []*tampv1.Sequence) *wire.Outcome {
-	added := 0
+	var added []string
 	for _, s := range sequences {
 		p := t.state.FindProducer(s.GetProducer())
 		// A sequence that only an import has set has no summary, and is no sign of a writer.
@@ -142,10 +159,10 @@ func (ss *shardState) judgeSequences(t *Table, sequences []*tampv1.Sequence) *wi
 				"the table is in use, and has producer %q at %d, not %d: import into a new table", s.GetProducer(), last, s.GetLast())
 		}
 		if last == 0 {
-			added++
+			added = append(added, s.GetProducer())
 		}
 	}
-	if t.state.ProducerMap.Len()+added > maxProducers {
+	if ss.hasTooManyProducers(t, added...) {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "the table would have over %d producers, which is the limit", maxProducers)
 	}
 	return nil
@@ -156,7 +173,7 @@ func (ap *applier) raiseSequences(t *Table, sequences []*tampv1.Sequence) (raise
 	for _, s := range sequences {
 		if s.GetLast() > t.Sequence(s.GetProducer()) {
 			ap.raiseVersion(t)
-			t.state.SetProducer(s.GetProducer(), table.Producer{Sequence: s.GetLast(), First: string(s.GetFirst()), Recent: string(s.GetRecent())})
+			ap.setProducer(t, s.GetProducer(), table.Producer{Sequence: s.GetLast(), First: string(s.GetFirst()), Recent: string(s.GetRecent())})
 			raised = true
 		}
 	}

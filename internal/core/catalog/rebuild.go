@@ -112,7 +112,7 @@ func (ap *applier) standIn(t *Table, lost lostFile, f File, from Origin, sameRow
 	ap.observer.Freed(t, run.Span(), ap.replaceRuns(t, run.Span(), t.state.AppendLive(nil, run.Place, run.Facts(), lost.files)))
 	if !sameRows {
 		ap.noteWritten(t, run.Cell)
-		t.forgetCommits()
+		ap.forgetCommits(t)
 	}
 	if !sameRows && ap.Level() >= wire.Level6 {
 		ap.noteRemovedRows(t)
@@ -276,14 +276,6 @@ func (ap *applier) mayHaveLostRowsOf(t *Table, req *wire.Result) bool {
 		}
 	}
 	return false
-}
-
-// forgetCommits follows a loss of rows that any producer may have written. A replay of an earlier commit then hears that
-// its sequence is used, and never that it is a duplicate.
-func (t *Table) forgetCommits() {
-	for _, name := range t.state.ProducerMap.Keys() {
-		t.state.SetProducer(name, table.Producer{Sequence: t.Sequence(name)})
-	}
 }
 
 func (hist *shardHistory) unreadableIndex(t *Table) int {

@@ -76,7 +76,7 @@ func (ap *applier) removeFile(t *Table, req *tampv1.FileRemoval, inputs *wire.Fo
 	rest := t.state.AppendLive(nil, run.Place, facts, slices.Delete(kept, i, i+1))
 	left := ap.replaceRuns(t, run.Span(), rest)
 	if ap.Level() >= wire.Level6 || IsGivenUp(ap.history.GivenUpFiles(), req.GetPath()) {
-		t.forgetCommits()
+		ap.forgetCommits(t)
 	}
 	ap.history.noteNoLongerListed(t, req.GetPath())
 	ap.observer.Freed(t, run.Span(), left)

@@ -112,7 +112,7 @@ func (off *Offline) revive(old *Table, forgotImports bool) {
 	if t == nil {
 		// The table was dropped, and the catalog has since forgotten it. The backup that this recovery is making is of the state before
 		// the rewind, and is worked out by undoing later changes. So note the table as dropped, or that backup would have it too.
-		undoing.of(off.parts).noteTable(&Table{state: table.State{Folder: old.state.Folder, Spec: old.state.Spec, Dropped: true, ProducerMap: table.NewProducers()}})
+		undoing.of(off.parts).noteTable(&Table{state: table.State{Folder: old.state.Folder, Spec: old.state.Spec, Dropped: true}}, off.Level())
 		t = off.applier.addTable(old.state.TableID, old.state.Spec)
 	}
 	off.applier.touch(t)
@@ -128,6 +128,8 @@ func (off *Offline) revive(old *Table, forgotImports bool) {
 
 	now := t.state
 	t.state = old.state
+	t.state.Producers = now.Producers
+	off.applier.copyProducers(t, old)
 	t.state.Garbage, t.state.Condemned, t.state.UnneededLog, t.state.ImportedRuns = now.Garbage, now.Condemned, now.UnneededLog, max(now.ImportedRuns, old.state.ImportedRuns)
 	t.state.Kept, t.state.Builds, t.state.LastPosition = now.Kept, off.builds.names, max(now.LastPosition, old.state.LastPosition)
 	if forgotImports && old.state.LastPosition == Position(old.state.ImportedRuns) {

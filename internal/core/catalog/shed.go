@@ -43,6 +43,7 @@ func (st *Storage) UseDisk(w *segment.Writer) {
 	st.leases.verdicts.useDisk()
 	for t := range st.tables.AwakeTables {
 		st.tables.noteUnsaved(t)
+		st.tables.countProducers(t)
 	}
 }
 
@@ -163,7 +164,7 @@ func (st *Storage) save(t *Table, work int) int {
 		st.tables.dropImage(t)
 		work = t.state.RunList.Save(uint64(t.state.TableID), t.NewestWins(), work)
 	}
-	return st.saveQueues(t, work)
+	return st.saveProducers(t, st.saveQueues(t, work))
 }
 
 // saveRest is save for what belongs to no table.

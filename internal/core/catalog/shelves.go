@@ -70,6 +70,18 @@ func (s *shelf) put(place uint64, header string, restless bool) {
 
 func (s *shelf) all() shelfSet { return s.taken }
 
+// all yields every header, by rising id. That of a table which is awake may be out of date.
+func (s *shelves) all(yield func(TableID, string) bool) {
+	s.byNumber.Scan(func(number uint64, found *shelf) bool {
+		for place, header := range found.headers {
+			if header != "" && !yield(rules.NewTableID(s.shard, number*tablesPerShelf+uint64(place)), header) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
 // after returns the next id that is among some of each shelf's, or 0.
 func (s *shelves) after(id TableID, among func(*shelf) shelfSet) (next TableID) {
 	first, _ := placeOnShelf(id)

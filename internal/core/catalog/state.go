@@ -107,6 +107,7 @@ type tableSet struct {
 	// Derived.
 
 	awakeInOrder   btree.Map[TableID, *Table]
+	namesInOrder   btree.Map[string, TableID]   // The same as byName.
 	spent          *btree.BTreeG[table.TimedID] // Dropped tables with nothing left, by when they are forgotten.
 	formats        map[string]int               // How many tables have each.
 	droppedIDs     droppedIDs

@@ -26,17 +26,18 @@ type Table struct {
 	reserved Positions // The runs that jobs and merges hold.
 	jobList  []*Job    // In no order.
 
-	image      *table.Image // Nil if the table has changed since the last was made.
-	history    *history     // Nil unless a reader follows the table on this replica.
-	changedIn  uint64       // The last entry that raised the version.
-	stale      bool         // It is in the catalog's stale list.
-	undigested bool         // It is in the digests' list of changed tables.
-	used       bool         // It was looked up or changed since the last sweep.
-	unsaved    bool         // It is in the catalog's unsaved list.
-	shelved    bool         // Its shelf has its header as it is.
-	asleep     bool         // It is not the catalog's own, and must not change.
-	checksum   checksum
-	state      table.State
+	image         *table.Image // Nil if the table has changed since the last was made.
+	history       *history     // Nil unless a reader follows the table on this replica.
+	changedIn     uint64       // The last entry that raised the version.
+	stale         bool         // It is in the catalog's stale list.
+	undigested    bool         // It is in the digests' list of changed tables.
+	used          bool         // It was looked up or changed since the last sweep.
+	producerBytes int          // What countProducers has told the pager.
+	unsaved       bool         // It is in the catalog's unsaved list.
+	shelved       bool         // Its shelf has its header as it is.
+	asleep        bool         // It is not the catalog's own, and must not change.
+	checksum      checksum
+	state         table.State
 }
 
 // Around returns the runs in s and up to margin more of the same cell on each side, reusing buf.
@@ -89,7 +90,7 @@ func (ap *applier) addTable(id TableID, spec *tampv1.TableSpec) *Table {
 
 // touch precedes every change to a table's state. All replicas must call it alike: see undo.go.
 func (ap *applier) touch(t *Table) {
-	undoing.of(ap.parts).noteTable(t)
+	undoing.of(ap.parts).noteTable(t, ap.Level())
 	t.used = true
 	ap.changeLog.noteTouch(t)
 	ap.digests.openChecksum(t)

@@ -3,7 +3,9 @@ package catalog
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -16,6 +18,8 @@ import (
 // An epoch's tag is of the tables as they were when it began, but the store may first hear of the shard much later, and
 // from replicas that have restarted since. So until that tag is settled, the state carries the way back: whatever a table's
 // header or a run was before it first changed. Any link will then do for the tag, with or without the log that led to it.
+//
+// From level 6 the header leaves out the table's producers, which may be many, and each is noted when it first changes.
 //
 // New runs cost nothing here, since the old header's last position tells them apart. So it never outgrows the state
 // in which the epoch began, and is usually what a few seconds have replaced.
@@ -34,6 +38,8 @@ type undoLog struct {
 type notedTable struct {
 	lastPosition Position
 	places       map[Place]bool
+	// It is nil if the header has all the producers.
+	producers map[string]bool
 }
 
 // begin follows the taking of an epoch's hold.
@@ -45,15 +51,43 @@ func (u *undoLog) begin(hold uint64, lastTable TableID) {
 func (u *undoLog) last() *wire.EpochUndo { return u.epochs[len(u.epochs)-1] }
 
 // noteTable precedes every change to a table.
-func (u *undoLog) noteTable(t *Table) {
-	if len(u.epochs) > 0 && u.tables[t.state.TableID] == nil && uint64(t.state.TableID) <= u.last().LastTable {
+func (u *undoLog) noteTable(t *Table, level uint32) {
+	switch {
+	case len(u.epochs) == 0 || u.tables[t.state.TableID] != nil || uint64(t.state.TableID) > u.last().LastTable:
+	case level < wire.Level6:
 		u.addTable(t.state.WholeHeader())
+	default:
+		h := t.state.Header()
+		h.LacksProducers = true
+		u.addTable(h)
 	}
+}
+
+// notesProducers reports whether a change to a table's producers must be preceded by noteProducer.
+func (u *undoLog) notesProducers(t *Table) bool {
+	noted := u.tables[t.state.TableID]
+	return noted != nil && noted.producers != nil
+}
+
+// noteProducer is given what a producer has been until now, which is the zero value for a new one.
+func (u *undoLog) noteProducer(t *Table, name string, p table.Producer) {
+	if !u.tables[t.state.TableID].producers[name] {
+		u.addProducer(&wire.FormerProducer{Table: uint64(t.state.TableID), Name: strings.Clone(name), Sequence: p.Sequence, First: []byte(p.First), Recent: []byte(p.Recent)})
+	}
+}
+
+func (u *undoLog) addProducer(p *wire.FormerProducer) {
+	u.last().Producers = append(u.last().Producers, p)
+	u.tables[TableID(p.Table)].producers[p.Name] = true
+	u.sum += new(digests).hash(p)
 }
 
 func (u *undoLog) addTable(h *wire.TableHeader) {
 	u.last().Tables = append(u.last().Tables, h)
-	u.tables[TableID(h.GetId())] = &notedTable{Position(h.GetLastPosition()), map[Place]bool{}}
+	noted := &notedTable{lastPosition: Position(h.GetLastPosition()), places: map[Place]bool{}}
+	if u.tables[TableID(h.GetId())] = noted; h.GetLacksProducers() {
+		noted.producers = map[string]bool{}
+	}
 	u.sum += new(digests).hash(h)
 }
 
@@ -125,6 +159,9 @@ func sumOfUndo(epochs []*wire.EpochUndo) (sum uint64) {
 		for _, run := range e.Runs {
 			sum += hashOfFormer(run)
 		}
+		for _, p := range e.Producers {
+			sum += d.hash(p)
+		}
 		for _, hash := range e.Imports {
 			sum += hash
 		}
@@ -162,7 +199,7 @@ func (u *undoLog) save() savedMessage {
 		return nil
 	}
 	epochs, e := slices.Clone(u.epochs), u.last()
-	epochs[len(epochs)-1] = &wire.EpochUndo{Hold: e.Hold, LastTable: e.LastTable, Tables: e.Tables, Runs: e.Runs, Imports: e.Imports}
+	epochs[len(epochs)-1] = &wire.EpochUndo{Hold: e.Hold, LastTable: e.LastTable, Tables: e.Tables, Runs: e.Runs, Producers: e.Producers, Imports: e.Imports}
 	return savedUndo{&wire.Undo{Epochs: epochs}, u.sum}
 }
 
@@ -182,6 +219,12 @@ func (u *undoLog) load(_ *shardState, saved []byte) error {
 			}
 			at, _ := parseFormer(run)
 			u.addRun(run, at)
+		}
+		for _, p := range e.Producers {
+			if noted := u.tables[TableID(p.Table)]; noted == nil || noted.producers == nil {
+				return fmt.Errorf("it has a producer of table %d, and no header that lacks them", p.Table)
+			}
+			u.addProducer(p)
 		}
 		for _, hash := range e.Imports {
 			u.addImport(hash)
@@ -221,14 +264,20 @@ func (off *Offline) undo(e *wire.EpochUndo) error {
 	for _, t := range slices.Collect(off.tables.TablesAfter(TableID(e.LastTable))) {
 		off.tables.takeOut(off.tables.table(t.state.TableID))
 	}
-	lists := map[TableID]runstore.List{}
+	lists, later, former := map[TableID]runstore.List{}, map[TableID]table.Producers{}, map[TableID][]*wire.FormerProducer{}
 	for _, h := range e.Tables {
 		if t := off.tables.table(TableID(h.Id)); t != nil {
-			lists[t.state.TableID] = off.tables.takeOut(t)
+			lists[t.state.TableID], later[t.state.TableID] = off.tables.takeOut(t), t.state.Producers
 		}
+	}
+	for _, p := range e.Producers {
+		former[TableID(p.Table)] = append(former[TableID(p.Table)], p)
 	}
 	for _, h := range e.Tables {
 		t := off.loader.addSavedTable(h)
+		if h.GetLacksProducers() {
+			off.undoProducers(t, later[t.state.TableID], former[t.state.TableID])
+		}
 		off.tables.indexTable(t)
 		if runs, had := lists[t.state.TableID]; had {
 			t.state.RunList = runs
@@ -250,13 +299,30 @@ func (off *Offline) undo(e *wire.EpochUndo) error {
 	return nil
 }
 
+// undoProducers gives a table that has none those that it had later, except where they have changed.
+func (off *Offline) undoProducers(t *Table, later table.Producers, former []*wire.FormerProducer) {
+	changed := map[string]bool{}
+	for _, p := range former {
+		if changed[p.Name] = true; p.Sequence != 0 {
+			off.applier.setProducer(t, p.Name, table.Producer{Sequence: p.Sequence, First: string(p.First), Recent: string(p.Recent)})
+		}
+	}
+	for name, p := range later.All {
+		if !changed[name] {
+			off.applier.setProducer(t, name, p)
+		}
+	}
+	off.storage.saveProducers(t, math.MaxInt)
+}
+
 // takeOut removes a table from all that readers use, and returns its stored runs.
 func (ts *tableSet) takeOut(t *Table) runstore.List {
 	ts.setSize(t, table.Size{}, 0)
+	ts.pager.AddDirty(-t.producerBytes)
 	ts.removeTable(t)
 	ts.tidying.Delete(t.state.TableID)
 	if ts.byName[t.state.Spec.GetName()] == t.state.TableID {
-		delete(ts.byName, t.state.Spec.GetName())
+		ts.unname(t.state.Spec.GetName())
 	}
 	t.state.RunList.FlushAll()
 	t.state.RunList.Marks = nil

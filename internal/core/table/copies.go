@@ -2,7 +2,6 @@ package table
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -16,10 +15,7 @@ const maxCopysDeletions = 16
 func (t *State) SourceTable() wire.TableID {
 	source := rules.RestoredFrom(t.Spec.GetRestoring())
 	if source == 0 && t.ImportedRuns == 0 {
-		t.ProducerMap.Ascend(rules.RestorerPrefix, func(name string, _ Producer) bool {
-			source = rules.RestoredFrom(name)
-			return source == 0 && strings.HasPrefix(name, rules.RestorerPrefix)
-		})
+		source = t.Producers.restoredFrom()
 	}
 	return source
 }

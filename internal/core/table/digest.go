@@ -35,7 +35,7 @@ func (t *State) flags() uint64 {
 
 func (t *State) Digest() uint64 {
 	return Mix(uint64(t.TableID), uint64(t.Version), t.Revision, uint64(t.LastPosition), t.flags(),
-		t.RunList.Digest(), t.ProducerSum, t.Garbage.Digest(), t.Garbage.Collected(), t.Garbage.Totals().Files, t.Garbage.Totals().HeldFiles, t.UnneededLog.Totals().Files,
+		t.RunList.Digest(), t.Producers.sequenceSum, t.Garbage.Digest(), t.Garbage.Collected(), t.Garbage.Totals().Files, t.Garbage.Totals().HeldFiles, t.UnneededLog.Totals().Files,
 		t.Kept.Files, uint64(len(t.RunList.Marks)), uint64(t.JobCount), uint64(t.Retention.GetCutoff()))
 }
 

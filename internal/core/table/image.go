@@ -13,8 +13,8 @@ type Image struct{ state State }
 // ImageWith returns a copy that never changes. The runs must be frozen.
 func (t *State) ImageWith(runs runstore.List) *Image {
 	image := &Image{*t}
-	image.state.RunList, image.state.ProducerMap = runs, t.ProducerMap.Copy()
-	image.freezeQueues(t.Garbage.Queue().Pager().View())
+	image.state.RunList = runs
+	image.freezeRest(t.Garbage.Queue().Pager().View())
 	return image
 }
 
@@ -66,7 +66,7 @@ func StoredImage(h *wire.TableHeader, of ShardContext, view pager.View) *Image {
 	im := &Image{}
 	im.state.Load(h, of)
 	im.state.RunList = runstore.OpenFrozen(view, im.state.LoadStored(h))
-	im.freezeQueues(view)
+	im.freezeRest(view)
 	return im
 }
 

@@ -45,7 +45,7 @@ func (im *Image) DeletionsIn(cell runstore.Cell, last uint64) (found []*wire.Sav
 
 func (im *Image) DeletionsPaused() bool { return im.state.DeletionsPaused() }
 
-func (im *Image) EachProducer(yield func(string, Producer) bool) { im.state.eachProducer(yield) }
+func (im *Image) EachProducer(yield func(string, Producer) bool) { im.state.Producers.All(yield) }
 
 func (im *Image) EndsBy(cell runstore.Cell, second int64) bool { return im.state.endsBy(cell, second) }
 

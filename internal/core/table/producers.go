@@ -2,7 +2,6 @@ package table
 
 import (
 	"github.com/cespare/xxhash/v2"
-	"github.com/tidwall/btree"
 
 	"github.com/quarrystone/tamp/internal/core/intact"
 	"github.com/quarrystone/tamp/internal/core/runstore"
@@ -25,47 +24,14 @@ type Producer struct {
 	sum uint64
 }
 
-func NewProducers() *btree.Map[string, Producer] { return btree.NewMap[string, Producer](0) }
-
-func (t *State) SetProducer(name string, p Producer) {
+func (p Producer) withSum(name string) Producer {
 	hash := xxhash.Sum64String(name)
-	ofSequence, ofSummaries := Mix(hash, p.Sequence), p.digestOfSummaries(hash)
-	p.sum = ofSequence + ofSummaries
-	if old, had := t.ProducerMap.Set(name, p); had {
-		oldSequence := Mix(hash, old.Sequence)
-		t.ProducerSum -= oldSequence
-		t.SummarySum -= old.sum - oldSequence
-	}
-	t.ProducerSum += ofSequence
-	t.SummarySum += ofSummaries
+	p.sum = Mix(hash, p.Sequence) + p.digestOfSummaries(hash)
+	return p
 }
 
 func (p Producer) check(name string) {
-	hash := xxhash.Sum64String(name)
-	intact.Check("a table's producers", Mix(hash, p.Sequence)+p.digestOfSummaries(hash), p.sum)
-}
-
-// FindProducer returns the zero value for an unknown name. A search that a damaged name has misled ends beside that name.
-func (t *State) FindProducer(name string) Producer {
-	p, found := t.ProducerMap.Get(name)
-	if found {
-		p.check(name)
-		return p
-	}
-	checkOne := func(neighbour string, p Producer) bool {
-		p.check(neighbour)
-		return false
-	}
-	t.ProducerMap.Ascend(name, checkOne)
-	t.ProducerMap.Descend(name, checkOne)
-	return Producer{}
-}
-
-func (t *State) eachProducer(yield func(string, Producer) bool) {
-	t.ProducerMap.Scan(func(name string, p Producer) bool {
-		p.check(name)
-		return yield(name, p)
-	})
+	intact.Check("a table's producers", p.withSum(name).sum, p.sum)
 }
 
 func (p Producer) digestOfSummaries(nameHash uint64) uint64 {
@@ -112,14 +78,17 @@ func loadProducer(saved *wire.Producer) Producer {
 // Sequence returns a producer's last committed sequence, or 0.
 func (t *State) Sequence(name string) uint64 { return t.FindProducer(name).Sequence }
 
+// FindProducer returns the zero value for an unknown name.
+func (t *State) FindProducer(name string) Producer { return t.Producers.Find(name) }
+
 // Sequences yields every producer's last committed sequence, by name.
 func (im *Image) Sequences(yield func(*tampv1.Sequence) bool) {
-	im.state.eachProducer(func(name string, p Producer) bool { return yield(&tampv1.Sequence{Producer: name, Last: p.Sequence}) })
+	im.state.Producers.All(func(name string, p Producer) bool { return yield(&tampv1.Sequence{Producer: name, Last: p.Sequence}) })
 }
 
 // Producers is Sequences with what a replay is compared with, for an import.
 func (im *Image) Producers(yield func(*tampv1.Sequence) bool) {
-	im.state.eachProducer(func(name string, p Producer) bool {
+	im.state.Producers.All(func(name string, p Producer) bool {
 		return yield(&tampv1.Sequence{Producer: name, Last: p.Sequence, First: []byte(p.First), Recent: []byte(p.Recent)})
 	})
 }

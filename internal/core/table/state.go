@@ -3,8 +3,6 @@ package table
 import (
 	"math"
 
-	"github.com/tidwall/btree"
-
 	"github.com/quarrystone/tamp/internal/core/garbage"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/runstore"
@@ -46,9 +44,7 @@ type State struct {
 	Condemned                  *wire.Condemned // Replaced, never changed.
 
 	imports
-	ProducerMap *btree.Map[string, Producer]
-	ProducerSum uint64 // For this and the other sums, see digest.go.
-	SummarySum  uint64
+	Producers   Producers
 	Kept        KeptFiles
 	Marked      MarkedRuns
 	Emptied     EmptiedCells

@@ -31,16 +31,16 @@ func (t *State) Header() *wire.TableHeader {
 
 func (t *State) WholeHeader() *wire.TableHeader {
 	header := t.Header()
-	t.eachProducer(func(name string, p Producer) bool {
+	for name, p := range t.Producers.All {
 		header.Producers = append(header.Producers, p.save(name))
-		return true
-	})
+	}
 	return header
 }
 
-// StoredHeader is WholeHeader with this replica's own part, for a table that is saved.
+// StoredHeader is Header with this replica's own part, for a table that is saved.
 func (t *State) StoredHeader() *wire.TableHeader {
-	h, s := t.WholeHeader(), t.Size
+	h, s := t.Header(), t.Size
+	t.Producers.store(h)
 	h.Stored = make([]byte, 0, 160)
 	for _, n := range [...]uint64{s.Runs, s.Files, s.Bytes, s.Rows, s.UntimedRuns, s.OverlaidRows, uint64(t.Pairs)} {
 		h.Stored = binary.AppendUvarint(h.Stored, n)
@@ -66,7 +66,7 @@ type ShardContext struct {
 
 // Load fills an empty table from a whole header.
 func (t *State) Load(h *wire.TableHeader, of ShardContext) {
-	t.Folder, t.Incarnation, t.ProducerMap = Folder{of.Root, wire.TableID(h.GetId())}, of.Incarnation, NewProducers()
+	t.Folder, t.Incarnation, t.Producers = Folder{of.Root, wire.TableID(h.GetId())}, of.Incarnation, loadProducers(h, of.Pager)
 	t.SetSpec(h.GetSpec())
 	t.openQueues(h, of.Pager)
 	t.Condemned, t.Retention, t.Joining = h.GetCondemned(), h.GetRetention(), h.GetJoining()
@@ -78,9 +78,6 @@ func (t *State) Load(h *wire.TableHeader, of ShardContext) {
 	t.ForgetMs, t.Emptied.Forgotten, t.Emptied.Level1 = h.GetForgetMs(), runstore.Version(h.GetForgottenWritten()), runstore.Version(h.GetLevel1Version())
 	for _, cell := range h.GetEmptied() {
 		t.Emptied.Add(cell)
-	}
-	for _, p := range h.GetProducers() {
-		t.SetProducer(p.GetName(), loadProducer(p))
 	}
 	t.WritesSum, t.Deletions, t.DeletedRows = h.GetWritesSum(), h.GetDeletions(), h.GetDeletedRows()
 	t.LowestWindow, t.IngestedBytes, t.MergedBytes = h.GetLowestWindow(), h.GetIngestedBytes(), h.GetMergedBytes()
@@ -115,7 +112,9 @@ func (t *State) storedQueues() []byte {
 	return nil
 }
 
-func (im *Image) freezeQueues(view pager.View) {
+// freezeRest is for all that is on disk, other than the runs.
+func (im *Image) freezeRest(view pager.View) {
+	im.state.Producers = im.state.Producers.frozen(view)
 	for _, q := range im.state.Queues() {
 		q.Freeze(view)
 	}

@@ -176,7 +176,7 @@ type changeKey struct {
 
 func (f *changeFinder) page(q tablesQuery) *tablesPage {
 	page, seen, last := &tablesPage{relisted: !f.known}, 0, q.after
-	for changed, t := range f.after(q.after) {
+	for changed, t := range f.after(q.after, q.prefix) {
 		if seen++; seen > tablesPerVisit {
 			page.last = last
 			break
@@ -197,11 +197,11 @@ func (f *changeFinder) page(q tablesQuery) *tablesPage {
 	return page
 }
 
-// after yields the changed tables with higher ids, or all if it is not known which have changed.
-func (f *changeFinder) after(id catalog.TableID) func(func(*catalog.ChangedTable, *catalog.Table) bool) {
+// after yields the changed tables with higher ids, or at least all of a prefix if it is not known which have changed.
+func (f *changeFinder) after(id catalog.TableID, prefix string) func(func(*catalog.ChangedTable, *catalog.Table) bool) {
 	return func(yield func(*catalog.ChangedTable, *catalog.Table) bool) {
 		if !f.known {
-			f.catalog.TablesAfter(id)(func(t *catalog.Table) bool {
+			f.catalog.TablesUnder(prefix, id)(func(t *catalog.Table) bool {
 				return yield(&catalog.ChangedTable{ID: t.ID(), Kind: catalog.ChangedWholly}, t)
 			})
 			return

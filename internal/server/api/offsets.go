@@ -2,7 +2,7 @@ package api
 
 import (
 	"context"
-	"strings"
+	"iter"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
@@ -35,31 +35,37 @@ func (s *Service) ListOffsets(req *tampv1.ListOffsetsRequest, stream tampv1.Tamp
 }
 
 func (s *Service) sendOffsets(shard uint32, req *tampv1.ListOffsetsRequest, stream grpc.ServerStream, send func(*tampv1.ListOffsetsResponse) error) error {
-	part, inDoubt := &tampv1.ListOffsetsResponse{}, false
-	return s.visitTables(stream.Context(), shard, func(c *catalog.Reader, t *catalog.Table) int {
-		name := t.Spec().GetName()
-		if t.Dropped() || !strings.HasPrefix(name, req.Prefix) {
-			return 0
-		}
-		offset := t.Sequence(req.Producer)
-		if offset == 0 {
-			return 0
-		}
-		inDoubt = inDoubt || !c.MayTellSequences()
-		part.Offsets = append(part.Offsets, &tampv1.TableOffset{Table: name, Offset: offset})
-		return len(name)
-	}, func() error {
-		if inDoubt {
-			return errSequencesInDoubt
-		}
+	var offsets iter.Seq2[string, uint64]
+	var inDoubt bool
+	err := s.withTables(stream.Context(), shard, func(c *catalog.Reader) {
+		offsets, inDoubt = c.Offsets(req.Producer, req.Prefix), !c.MayTellSequences()
+	})
+	if err != nil {
+		return err
+	}
+	part, seen := &tampv1.ListOffsetsResponse{}, 0
+	flush := func() error {
 		if len(part.Offsets) == 0 {
 			showLife(stream)
-			return nil
+			return statusOfFault(stream.Context().Err())
 		}
 		full := part
 		part = &tampv1.ListOffsetsResponse{}
 		return send(full)
-	})
+	}
+	for name, offset := range offsets {
+		if offset != 0 && inDoubt {
+			return errSequencesInDoubt
+		} else if offset != 0 {
+			part.Offsets = append(part.Offsets, &tampv1.TableOffset{Table: name, Offset: offset})
+		}
+		if seen++; seen%tablesPerVisit == 0 {
+			if err := flush(); err != nil {
+				return err
+			}
+		}
+	}
+	return flush()
 }
 
 // TrustOffsets implements tampv1.TampServer. A shard that is down does not keep the others from it.

@@ -41,9 +41,10 @@ func (s *Service) GetTable(ctx context.Context, req *tampv1.GetTableRequest) (re
 			var image *catalog.JobImage
 			var described catalog.Descriptions
 			var inDoubt bool
+			var sequence func() uint64
 			err := s.withTable(ctx, shard, req.Table, func(c *catalog.Reader, t *catalog.Table) {
-				inDoubt = !c.MayTellSequences()
-				resp = &tampv1.GetTableResponse{Table: described.Add(t, t.Info()), Sequence: t.Sequence(req.Producer), DroppedId: uint64(c.DroppedID(req.Table))}
+				inDoubt, sequence = !c.MayTellSequences(), c.SequenceLater(t, req.Producer)
+				resp = &tampv1.GetTableResponse{Table: described.Add(t, t.Info()), DroppedId: uint64(c.DroppedID(req.Table))}
 				if req.Sketch {
 					image = t.JobImage()
 				}
@@ -51,7 +52,7 @@ func (s *Service) GetTable(ctx context.Context, req *tampv1.GetTableRequest) (re
 			if err != nil {
 				return err
 			}
-			if inDoubt && resp.Sequence != 0 {
+			if resp.Sequence = sequence(); inDoubt && resp.Sequence != 0 {
 				return errSequencesInDoubt
 			}
 			described.Finish()
@@ -95,7 +96,11 @@ func isListed(req *tampv1.ListTablesRequest, t *catalog.Table) bool {
 func (s *Service) sendTables(ctx context.Context, shard uint32, req *tampv1.ListTablesRequest, send func(*tampv1.ListTablesResponse) error) error {
 	part := &tampv1.ListTablesResponse{}
 	var described catalog.Descriptions
-	return s.visitTables(ctx, shard, func(_ *catalog.Reader, t *catalog.Table) int {
+	prefix := req.Prefix
+	if req.DroppedAndPaused || req.DroppedAfterExport {
+		prefix = "" // Dropped tables cannot be found by name.
+	}
+	return s.visitTables(ctx, shard, prefix, func(t *catalog.Table) int {
 		if !isListed(req, t) {
 			return 0
 		}
@@ -116,19 +121,19 @@ func (s *Service) sendTables(ctx context.Context, shard uint32, req *tampv1.List
 
 // visitTables shows gather each of a shard's tables, on the shard's loop. It returns how many bytes it has added to a part.
 // Between visits, and after the last, flush sends that part.
-func (s *Service) visitTables(ctx context.Context, shard uint32, gather func(*catalog.Reader, *catalog.Table) int, flush func() error) error {
+func (s *Service) visitTables(ctx context.Context, shard uint32, prefix string, gather func(*catalog.Table) int, flush func() error) error {
 	var after catalog.TableID
 	// Each visit is a read of its own. The seat may leave and come back between two, and its new replica starts empty.
 	for more := true; more; {
 		err := s.withTables(ctx, shard, func(c *catalog.Reader) {
 			seen, size := 0, 0
 			more = false
-			for t := range c.TablesAfter(after) {
+			for t := range c.TablesUnder(prefix, after) {
 				more = seen == tablesPerVisit || size >= partBytes
 				if more {
 					break
 				}
-				seen, after, size = seen+1, t.ID(), size+gather(c, t)
+				seen, after, size = seen+1, t.ID(), size+gather(t)
 			}
 		})
 		if err == nil {

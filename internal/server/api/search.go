@@ -49,7 +49,7 @@ func (s *Service) searchTables(ctx context.Context, shard uint32, req *tampv1.Li
 	for seen := tablesPerVisit; seen == tablesPerVisit; {
 		seen = 0
 		err := s.withTables(ctx, shard, func(c *catalog.Reader) {
-			for t := range c.TablesAfter(catalog.TableID(after)) {
+			for t := range c.TablesUnder(req.Prefix, catalog.TableID(after)) {
 				name := t.Spec().GetName()
 				if m, ok := matchOf(name, req.Search, folded); ok && !t.Dropped() && strings.HasPrefix(name, req.Prefix) {
 					if at, _ := slices.BinarySearchFunc(best, m, compareMatches); at < searchResults {
