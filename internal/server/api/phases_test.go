@@ -32,7 +32,7 @@ import (
 var notReadsOfTables = slices.Concat(
 	// These are commands, which the shard's leader judges by its phase and its lease.
 	strings.Fields(`Session BeginIngest Poll Renew Commit ClaimKey Release Batch CreateTable AlterTable DeleteRows CancelDeletion
-		DropTable CancelJob ReleaseUnneeded SubmitJob CreateBackup KeepBackup DeleteBackup`),
+		DropTable TrustOffsets CancelJob ReleaseUnneeded SubmitJob CreateBackup KeepBackup DeleteBackup`),
 	// These read nothing of the cluster.
 	strings.Fields(`CheckOutputs PruneFiles`),
 	// An operator needs these to see what has happened, and to recover.
