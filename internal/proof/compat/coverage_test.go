@@ -45,6 +45,8 @@ var leftOut = []protoreflect.FullName{
 	"runstore.Successor.Also", "runstore.Successor.Rank", "runstore.Successor.Making", "runstore.Successor.Marks", "runstore.Optional.Offsets",
 	// Only a member that is recovering has this, and the fifth release does not write it.
 	"tamp.wire.DiskState.trusted",
+	// Only a witness of a move that a second failure has cut short has this, and the sixth release does not write it.
+	"tamp.wire.DiskState.predecessors",
 	// It is 0 for the first 512 tokens.
 	"tamp.level0.SavedVerdicts.number",
 }
