@@ -39,9 +39,9 @@ func (f icebergFlags) change() (*tampv1.IcebergChange, error) {
 	return nil, nil
 }
 
-func describeIceberg(spec *tampv1.TableSpec) string {
-	settings, blind := spec.GetIceberg(), ""
-	if settings.GetBlindAppends() || !spec.GetSafeDefaults() {
+func describeIceberg(t *tampv1.Table) string {
+	settings, blind := t.GetSpec().GetIceberg(), ""
+	if settings.GetBlindAppends() || !t.RefusesDoubts() {
 		blind = "; blind appends"
 	}
 	if settings.GetUnchecked() != 0 {

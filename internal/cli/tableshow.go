@@ -143,7 +143,7 @@ func printTable(out *console, t *tampv1.Table, settings *tampv1.Settings, asJSON
 		g.row("planner", "own")
 	}
 	if t.Spec.Iceberg != nil {
-		g.row("iceberg", describeIceberg(t.Spec))
+		g.row("iceberg", describeIceberg(t))
 	}
 	if t.Borrowed {
 		g.row("imported files", "borrowed from another cluster, so never deleted here")

@@ -59,7 +59,10 @@ func levelInForce(node *tampv1.NodeStatus) string {
 	return fmt.Sprintf("%d to %d", slices.Min(levels), slices.Max(levels))
 }
 
-type upgradeFinishCmd struct{ connectFlags }
+type upgradeFinishCmd struct {
+	DryRun bool `commandLineOnly:"" help:"Only name the programs and tables for which the new level refuses more."`
+	connectFlags
+}
 
 func (*upgradeFinishCmd) Help() string {
 	return "Every member must be up, and run the new release. It is safe to repeat, and must be repeated if it is interrupted."
@@ -67,14 +70,26 @@ func (*upgradeFinishCmd) Help() string {
 
 func (c *upgradeFinishCmd) Run(ctx context.Context, out *console) error {
 	return c.call(ctx, func(ctx context.Context, conn *connection) error {
+		// An interrupted run may have stored the level, and has then said this already.
+		if conn.Node.GetStoredLevel() < wire.Level6 {
+			tables, err := tablesWithOldDefaults(ctx, conn)
+			if err != nil {
+				return err
+			}
+			if cluster := !conn.Node.GetSettings().GetSafeDefaults(); cluster || len(tables) > 0 {
+				fmt.Fprintln(out.stdout, "From level 6, the refusals of the safe defaults hold for every table.")
+				nameRefusals(out, cluster, tables)
+				fmt.Fprintln(out.stdout)
+			}
+		}
+		if c.DryRun {
+			fmt.Fprintln(out.stdout, "Nothing was changed.")
+			return nil
+		}
 		level, err := conn.FinishUpgrade(ctx)
-		if err != nil {
-			return err
+		if err == nil {
+			fmt.Fprintf(out.stdout, "The cluster is at level %d.\n", level)
 		}
-		fmt.Fprintf(out.stdout, "The cluster is at level %d.\n", level)
-		if !conn.Node.GetSettings().GetSafeDefaults() && level >= wire.Level5 {
-			fmt.Fprintln(out.stdout, `Next, see what its safe defaults would change: run "tamp upgrade defaults --dry-run".`)
-		}
-		return nil
+		return err
 	})
 }

@@ -28,11 +28,8 @@ type upgradeDefaultsCmd struct {
 }
 
 func (*upgradeDefaultsCmd) Help() string {
-	return `Run it after "tamp upgrade finish", once your programs are ready for these rules:
-
-	A worker's result must give inputs_hash. Tamp's own workers do, from the fourth release on.
-	A listing of a range of windows is refused if the range may start inside a window.
-	Engines' commits to a published table conflict with each other, and files that pyiceberg would misread are barred.
+	return `From level 6, the safe defaults' refusals hold without this. What is left to it is to let merges spread one key over several files of an older append-only table.
+First make sure that no reader of your own opens only one file of a run for a key.
 
 It cannot be undone. It is safe to repeat, and must be repeated if it is interrupted.`
 }
@@ -60,7 +57,7 @@ func (c *upgradeDefaultsCmd) Run(ctx context.Context, out *console) error {
 				return fmt.Errorf(`some tables may have the safe defaults now, so run "tamp upgrade defaults" again: %w`, err)
 			}
 		}
-		c.report(out, !settings.GetSafeDefaults(), tables)
+		c.report(out, conn.Node.GetStoredLevel() >= wire.Level6, !settings.GetSafeDefaults(), tables)
 		return nil
 	})
 }
@@ -128,7 +125,7 @@ func markTable(ctx context.Context, conn *connection, table *tampv1.Table) error
 	}
 }
 
-func (c *upgradeDefaultsCmd) report(out *console, cluster bool, tables []*tampv1.Table) {
+func (c *upgradeDefaultsCmd) report(out *console, atLevel6, cluster bool, tables []*tampv1.Table) {
 	what, verb := words.Plural(len(tables), "table"), "Gave"
 	if cluster {
 		what = "the cluster and " + what
@@ -137,6 +134,20 @@ func (c *upgradeDefaultsCmd) report(out *console, cluster bool, tables []*tampv1
 		verb = "This would give"
 	}
 	fmt.Fprintf(out.stdout, "%s %s the safe defaults.\n", verb, what)
+	nameTables(out, tables, func(t *tampv1.Table) bool {
+		return t.GetSpec().GetMergeRule() == tampv1.MergeRule_MERGE_RULE_APPEND_ONLY
+	},
+		"With them, one key may span several files of a run, so a reader must open every file whose range has the key.\nThat concerns")
+	if !atLevel6 {
+		nameRefusals(out, cluster, tables)
+	}
+	if c.DryRun {
+		fmt.Fprintln(out.stdout, "\nNothing was changed.")
+	}
+}
+
+// nameRefusals says what the safe defaults refuse, in a cluster that may lack them and in some tables that do.
+func nameRefusals(out *console, cluster bool, tables []*tampv1.Table) {
 	if cluster {
 		fmt.Fprintln(out.stdout, "\nWith them, a worker's result is refused unless it gives inputs_hash. Tamp's own workers do, from the fourth release on.")
 	}
@@ -148,9 +159,6 @@ func (c *upgradeDefaultsCmd) report(out *console, cluster bool, tables []*tampv1
 		`With them, engines' appends conflict with each other, as on other catalogs, unless "tamp table alter" gives the table --iceberg --iceberg-blind-appends. `+
 			`And in a large table, files that pyiceberg would misread are barred until --iceberg --iceberg-rewrite has them rewritten. Upgrade every "tamp iceberg" first.`+
 			"\nEngines can use")
-	if c.DryRun {
-		fmt.Fprintln(out.stdout, "\nNothing was changed.")
-	}
 }
 
 func nameTables(out *console, tables []*tampv1.Table, concerns func(*tampv1.Table) bool, rule string) {

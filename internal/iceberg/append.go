@@ -82,7 +82,7 @@ func whyLate(ctx context.Context, c *caller, ingest *client.Ingest, judged *tamp
 // checkStillBlind returns a conflict if an append was judged as a blind one, and the table has since stopped taking those.
 // That change ends the table's ingests, so it is enough to check the spec that an ingest began with.
 func checkStillBlind(judged *tampv1.Table, later *tampv1.TableSpec) error {
-	if appendsBlindly(judged) && !rules.AppendsBlindly(later) {
+	if appendsBlindly(judged) && !rules.AppendsBlindly(later, judged.GetSafeRefusals()) {
 		return requirementFailed("the table no longer takes blind appends; load the table again")
 	}
 	return nil
@@ -95,7 +95,7 @@ func declareWithRows(ctx context.Context, c *caller, ingest *client.Ingest, tabl
 		return err
 	}
 	// Below level 5 the columns are declared by now, so the table has changed in any case.
-	if table.GetSpec().GetSafeDefaults() || ingest.Declares() || answer.GetMisfit() != "" {
+	if table.RefusesDoubts() || ingest.Declares() || answer.GetMisfit() != "" {
 		if err := checkSameColumns(ctx, c, table); err != nil {
 			return err
 		}

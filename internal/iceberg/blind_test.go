@@ -6,11 +6,12 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// An upgrade must not stop the appenders that are running.
-func TestATableFromBeforeTheSafeDefaultsTakesBlindAppends(t *testing.T) {
+func TestATableFromBeforeTheSafeDefaultsTakesBlindAppendsOnlyBelowLevel6(t *testing.T) {
 	stale := &change{appends: []snapshot{{ID: 1}}, requirements: []requirement{{Type: assertRef, Ref: mainBranch}, {Type: "assert-current-schema-id", SchemaID: new(int64(-1))}}}
-	for _, test := range []struct{ safe, blind, conflicts bool }{{false, false, false}, {true, true, false}, {true, false, true}} {
-		table := &tampv1.Table{Spec: &tampv1.TableSpec{
+	for _, test := range []struct{ level6, safe, blind, conflicts bool }{
+		{}, {safe: true, blind: true}, {safe: true, conflicts: true}, {level6: true, conflicts: true}, {level6: true, blind: true},
+	} {
+		table := &tampv1.Table{SafeRefusals: test.level6, Spec: &tampv1.TableSpec{
 			FormatOptions: `{"sort_by":["id"],"columns":{"id":"INT64"}}`, SafeDefaults: test.safe, Iceberg: &tampv1.Iceberg{BlindAppends: test.blind},
 		}}
 		if _, err := new(Server).judge(t.Context(), nil, table, stale); isConflict(err) != test.conflicts || err != nil && !test.conflicts {

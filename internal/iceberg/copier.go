@@ -14,8 +14,8 @@ import (
 
 // show returns a snapshot with stand-ins for the files that some engine would misread.
 func (s *Server) show(ctx context.Context, v *view, own *manifests.Snapshot, e engine) (*manifests.Snapshot, error) {
-	// In a table without the safe defaults nothing is barred, so that an upgrade stops no reader.
-	thorough := !e.isJava && v.table.GetSpec().GetSafeDefaults()
+	// Until an upgrade is finished, nothing is barred in a table without the safe defaults.
+	thorough := !e.isJava && v.table.RefusesDoubts()
 	return v.standIns.Show(ctx, v.bucket, copier{s, v}, own, v.began, thorough)
 }
 

@@ -39,7 +39,9 @@ func requirementFailed(format string, args ...any) *failure {
 	return commitFailed("a requirement failed, and this request changed nothing: " + fmt.Sprintf(format, args...))
 }
 
-func appendsBlindly(table *tampv1.Table) bool { return rules.AppendsBlindly(table.GetSpec()) }
+func appendsBlindly(table *tampv1.Table) bool {
+	return rules.AppendsBlindly(table.GetSpec(), table.GetSafeRefusals())
+}
 
 // checkIdentity comes before all else, since nothing of a commit may reach another table than the one that was loaded.
 func (c *change) checkIdentity(table *tampv1.Table) error {

@@ -171,7 +171,10 @@ type Ingest struct {
 	// Set if nothing shows that the history that lists it has never had it.
 	Doubtful bool `protobuf:"varint,14,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
 	// From level 4: how many runs its table had imported.
-	ImportedRuns  uint64 `protobuf:"varint,40,opt,name=imported_runs,json=importedRuns,proto3" json:"imported_runs,omitempty"`
+	ImportedRuns uint64 `protobuf:"varint,40,opt,name=imported_runs,json=importedRuns,proto3" json:"imported_runs,omitempty"`
+	// From level 6, both are set if it gave a read_version: its table's guarded version until then, and whether its writer had read anything.
+	GuardedBefore *uint64 `protobuf:"varint,700,opt,name=guarded_before,json=guardedBefore,proto3,oneof" json:"guarded_before,omitempty"`
+	HasRead       bool    `protobuf:"varint,701,opt,name=has_read,json=hasRead,proto3" json:"has_read,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -330,6 +333,20 @@ func (x *Ingest) GetImportedRuns() uint64 {
 		return x.ImportedRuns
 	}
 	return 0
+}
+
+func (x *Ingest) GetGuardedBefore() uint64 {
+	if x != nil && x.GuardedBefore != nil {
+		return *x.GuardedBefore
+	}
+	return 0
+}
+
+func (x *Ingest) GetHasRead() bool {
+	if x != nil {
+		return x.HasRead
+	}
+	return false
 }
 
 // What a shard remembers of the ingests that the store may lack.
@@ -755,9 +772,11 @@ type LostIngests struct {
 	// No table had the name at the takeover.
 	Absent bool `protobuf:"varint,21,opt,name=absent,proto3" json:"absent,omitempty"`
 	// The table that was dropped is forgotten, and may only have had the id of the predecessor.
-	Unsure        bool `protobuf:"varint,22,opt,name=unsure,proto3" json:"unsure,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unsure bool `protobuf:"varint,22,opt,name=unsure,proto3" json:"unsure,omitempty"`
+	// From level 6: the table's guarded version for as long as it has had no guarded commit but those that these ingests followed.
+	GuardedVersion uint64 `protobuf:"varint,700,opt,name=guarded_version,json=guardedVersion,proto3" json:"guarded_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LostIngests) Reset() {
@@ -872,6 +891,13 @@ func (x *LostIngests) GetUnsure() bool {
 		return x.Unsure
 	}
 	return false
+}
+
+func (x *LostIngests) GetGuardedVersion() uint64 {
+	if x != nil {
+		return x.GuardedVersion
+	}
+	return 0
 }
 
 // The latest of some numbered events in one history. Two histories that have one mark for a number share all up to it. From level 4.
@@ -1688,7 +1714,7 @@ var File_internal_wire_salvage_proto protoreflect.FileDescriptor
 
 const file_internal_wire_salvage_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/salvage.proto\x12\ttamp.wire\x1a\x1cproto/tamp/v1/deletion.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1bproto/tamp/v1/salvage.proto\x1a\x19proto/tamp/v1/table.proto\"\x9e\x04\n" +
+	"\x1binternal/wire/salvage.proto\x12\ttamp.wire\x1a\x1cproto/tamp/v1/deletion.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1bproto/tamp/v1/salvage.proto\x1a\x19proto/tamp/v1/table.proto\"\xfa\x04\n" +
 	"\x06Ingest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x04R\x05table\x12 \n" +
@@ -1711,8 +1737,11 @@ const file_internal_wire_salvage_proto_rawDesc = "" +
 	"\vfirst_count\x18\r \x01(\x04R\n" +
 	"firstCount\x12\x1a\n" +
 	"\bdoubtful\x18\x0e \x01(\bR\bdoubtful\x12#\n" +
-	"\rimported_runs\x18( \x01(\x04R\fimportedRunsB\a\n" +
-	"\x05_from\"\xdf\x01\n" +
+	"\rimported_runs\x18( \x01(\x04R\fimportedRuns\x12+\n" +
+	"\x0eguarded_before\x18\xbc\x05 \x01(\x04H\x01R\rguardedBefore\x88\x01\x01\x12\x1a\n" +
+	"\bhas_read\x18\xbd\x05 \x01(\bR\ahasReadB\a\n" +
+	"\x05_fromB\x11\n" +
+	"\x0f_guarded_before\"\xdf\x01\n" +
 	"\tUnsettled\x12+\n" +
 	"\aingests\x18\x01 \x03(\v2\x11.tamp.wire.IngestR\aingests\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x12\n" +
@@ -1740,7 +1769,7 @@ const file_internal_wire_salvage_proto_rawDesc = "" +
 	"\x05lists\x18\x01 \x03(\v2\x16.tamp.wire.LostIngestsR\x05lists\x12\x1f\n" +
 	"\vlast_number\x18\x02 \x01(\x04R\n" +
 	"lastNumber\x12\x1a\n" +
-	"\bunlisted\x18\x04 \x01(\x04R\bunlisted\"\xa9\x03\n" +
+	"\bunlisted\x18\x04 \x01(\x04R\bunlisted\"\xd3\x03\n" +
 	"\vLostIngests\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12&\n" +
 	"\x04spec\x18\x02 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12+\n" +
@@ -1753,7 +1782,8 @@ const file_internal_wire_salvage_proto_rawDesc = "" +
 	"\x0fadopted_removal\x18\t \x01(\x06R\x0eadoptedRemoval\x12\x18\n" +
 	"\adropped\x18\x14 \x01(\bR\adropped\x12\x16\n" +
 	"\x06absent\x18\x15 \x01(\bR\x06absent\x12\x16\n" +
-	"\x06unsure\x18\x16 \x01(\bR\x06unsure\"3\n" +
+	"\x06unsure\x18\x16 \x01(\bR\x06unsure\x12(\n" +
+	"\x0fguarded_version\x18\xbc\x05 \x01(\x04R\x0eguardedVersion\"3\n" +
 	"\aLineage\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +
 	"\x05marks\x18\x02 \x03(\x06R\x05marks\"\x91\x01\n" +

@@ -51,6 +51,25 @@ func (m *Ingest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasRead {
+		i--
+		if m.HasRead {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.GuardedBefore != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.GuardedBefore))
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.From != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.From))
 		i--
@@ -559,6 +578,13 @@ func (m *LostIngests) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GuardedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GuardedVersion))
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Unsure {
 		i--
@@ -1623,6 +1649,12 @@ func (m *Ingest) SizeVT() (n int) {
 	if m.From != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.From))
 	}
+	if m.GuardedBefore != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.GuardedBefore))
+	}
+	if m.HasRead {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1825,6 +1857,9 @@ func (m *LostIngests) SizeVT() (n int) {
 	}
 	if m.Unsure {
 		n += 3
+	}
+	if m.GuardedVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GuardedVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2550,6 +2585,46 @@ func (m *Ingest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.From = &v
+		case 700:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GuardedBefore", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.GuardedBefore = &v
+		case 701:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRead", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasRead = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3645,6 +3720,25 @@ func (m *LostIngests) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unsure = bool(v != 0)
+		case 700:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GuardedVersion", wireType)
+			}
+			m.GuardedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GuardedVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -85,7 +85,7 @@ func (ap *applier) alterTable(cmd *wire.Command, req *tampv1.AlterTableRequest) 
 	if exported && t.Phase() == table.PhaseExported && (req.GetDrop() != nil || req.GetRemove() != nil || t.state.ShortenedBy(req.GetRetention())) {
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "%s", t.state.NoWrites())
 	}
-	if refusal := cmp.Or(table.JudgePacks(spec, exported), t.state.JudgeOptions(spec.GetFormatOptions()), t.judgeTies(spec, req), t.state.JudgeJoining(spec, req), t.state.JudgeDownsampling(spec, req), t.state.JudgeMisfit(cmd.GetMisfit())); refusal != nil {
+	if refusal := cmp.Or(ap.judgePacksAfter(t, spec, exported, req), t.state.JudgeOptions(spec.GetFormatOptions()), t.judgeTies(spec, req), t.state.JudgeJoining(spec, req), t.state.JudgeDownsampling(spec, req), t.state.JudgeMisfit(cmd.GetMisfit())); refusal != nil {
 		return refusal
 	}
 	routine := t.state.OnlyMovesCutoff(req)
@@ -151,6 +151,13 @@ func (ap *applier) alterTable(cmd *wire.Command, req *tampv1.AlterTableRequest) 
 		ap.observer.Forced(t, t.state.Widened(req.GetMerge()))
 	}
 	return &wire.Outcome{Table: t.Info(), TotalsLag: t.Tidying()}
+}
+
+// judgePacksAfter refuses a change that leaves a table with packs beside what cannot have them. But a rewind can give an exported
+// table its packs back, and from level 6 a change that asks for neither then goes through.
+func (ap *applier) judgePacksAfter(t *Table, spec *tampv1.TableSpec, exported bool, req *tampv1.AlterTableRequest) *wire.Outcome {
+	wasSoAlready := t.state.Exported && table.MayListPacked(t.state.Spec) && !req.GetExported() && !req.GetPacks()
+	return table.JudgePacks(spec, exported && (ap.Level() < wire.Level6 || !wasSoAlready))
 }
 
 // fingerprintOf leaves out where a file to remove is, since a node fills that in, and finds no file for a retry.

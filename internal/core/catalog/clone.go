@@ -44,6 +44,7 @@ func (off *Offline) Clone(genesis *tampv1.Genesis) (*Catalog, error) {
 	if next.state.entries++; off.pager.HasDisk() {
 		next.storage.UseDisk(segment.NewWriter(off.pager.Writer().Store()))
 	}
+	next.applier.noteRise(0)
 	ancestry.set(next.state.parts, &wire.Ancestry{Parents: slices.Insert(slices.Clone(off.history.Parents()), 0, genesis.GetClonedFrom())})
 	for t := range off.tables.TablesAfter(0) {
 		if t.state.Dropped {

@@ -74,7 +74,7 @@ func (ap *applier) commitAttempt(l *lease, req *wire.Result, from Origin) *wire.
 		return invalid("only an ingest has a producer, or a path or cells to replace")
 	case req.Rare.GetColumns() != nil || isGuarded(req):
 		return invalid("only an ingest can declare columns, or give the version that it read")
-	case req.InputsHash == 0 && ap.HasSafeDefaults():
+	case req.InputsHash == 0 && ap.demandsInputsHash():
 		return invalid("the result has no inputs_hash, so nothing shows that the worker read the job's own inputs: upgrade the worker, or have it give that hash")
 	case req.InputsHash != 0 && req.InputsHash != in.inputsHash:
 		return invalid("the worker was given other files than the job's inputs, so some machine's memory may be faulty")

@@ -6,9 +6,23 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// The safe defaults are rules that refuse what earlier releases let pass. An upgrade must not stop running workers, readers and
-// writers, so a table or a cluster has those rules only if it is marked. New ones are marked from the start, and
-// "tamp upgrade defaults" marks the others. See journal/safe-defaults.md.
+// The safe defaults are rules that refuse what earlier releases let pass, and one that lets a key span files. New tables and clusters
+// are marked as having them, and "tamp upgrade defaults" marks the others. From level 6 the refusals hold with or without a mark:
+// see Table.safe_refusals. Only the spanning of keys is then left to it. See journal/safe-defaults.md.
+
+var risen = registerRecord[wire.Risen]("risen", nil)
+
+// noteRise follows each change that may have raised the level. No rewind takes that back.
+func (ap *applier) noteRise(oldLevel uint32) {
+	if oldLevel < wire.Level6 && ap.Level() >= wire.Level6 {
+		risen.set(ap.parts, &wire.Risen{DemandsInputs: true})
+	}
+}
+
+// demandsInputsHash reports whether a job's result must name its inputs.
+func (ap *applier) demandsInputsHash() bool {
+	return ap.HasSafeDefaults() || risen.get(ap.parts).GetDemandsInputs()
+}
 
 // HasSafeDefaults reports whether the cluster is marked.
 func (ap *applier) HasSafeDefaults() bool { return ap.Settings().GetSafeDefaults() }

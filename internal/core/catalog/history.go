@@ -125,7 +125,7 @@ func (ts *tableSet) FollowFor(t *Table, since table.Cursor, filter *tampv1.ListF
 	}
 	h := t.history
 	h.asked = true
-	u := table.Update{Image: t.ImageFor(filter), Cursor: ts.cursorOf(t)}
+	u := table.Update{Image: t.ImageFor(filter), Cursor: ts.cursorOf(t), Level: ts.Level()}
 	// With other columns, a filter may choose other files of those that stayed.
 	choosesAlike := since.Columns == u.Cursor.Columns || filter.GetFilter() == nil && filter.GetWhere() == ""
 	u.ChangesOnly = choosesAlike && since.Incarnation == ts.Incarnation() && since.Table == t.state.TableID && h.after <= since.Version && since.Version <= t.state.Version

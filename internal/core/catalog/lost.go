@@ -78,7 +78,7 @@ func (ts *tableSet) byTable(ingests []*wire.Ingest) (lists []*wire.LostIngests) 
 	}
 	for _, id := range slices.Sorted(maps.Keys(of)) {
 		if t := ts.table(TableID(id)); t != nil && !t.state.Dropped {
-			lists = append(lists, &wire.LostIngests{Spec: t.state.Spec, Ingests: of[id]})
+			lists = append(lists, &wire.LostIngests{Spec: t.state.Spec, Ingests: of[id], GuardedVersion: guardedBefore(of[id])})
 		}
 	}
 	return lists

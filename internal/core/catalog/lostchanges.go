@@ -25,7 +25,8 @@ const maxChanges = 4096
 const (
 	itsCreation, itsDrop = "its creation", "its drop"
 	// It may take many requests.
-	anImport = "an import"
+	anImport       = "an import"
+	toSafeDefaults = `the change to the safe defaults, by "tamp upgrade defaults"`
 )
 
 var (
@@ -68,19 +69,19 @@ func (ap *applier) applyAndRemember(cmd *wire.Command) *wire.Outcome {
 		if cmd.GetAlterTable() != nil {
 			shown.Description += describeColumnDrops(before.schema, after.schema)
 		}
-		ap.history.rememberChange(shown, isDescribedInFull(cmd))
+		ap.history.rememberChange(shown, isDescribedInFull(cmd, ap.Level()))
 	}
 	return outcome
 }
 
 // isDescribedInFull reports whether any change with the same words is a repeat of this one.
-func isDescribedInFull(cmd *wire.Command) bool {
+func isDescribedInFull(cmd *wire.Command, level uint32) bool {
 	if settings := cmd.GetConfigure().GetSettings(); settings != nil {
 		return settings.Store == nil && settings.Blocked == nil && settings.BalancerPaused == nil
 	}
 	if alter := cmd.GetAlterTable(); alter != nil {
 		plain := &tampv1.AlterTableRequest{Drop: alter.Drop, Remove: alter.Remove, MergingPaused: alter.MergingPaused, DeletingPaused: alter.DeletingPaused}
-		return describeAlter(alter) == describeAlter(plain)
+		return describeAlter(alter, level) == describeAlter(plain, level)
 	}
 	if d := cmd.GetDeleteRows().GetDeletion(); d != nil {
 		return d.Description != "" && !strings.HasSuffix(d.Description, "...")
@@ -205,10 +206,10 @@ func (ap *applier) describeChange(cmd *wire.Command) *tampv1.LostChange {
 	case *wire.Command_CreateCredential:
 		text = fmt.Sprintf("the creation or resuming of credential %q", op.CreateCredential.GetName())
 	case *wire.Command_Configure:
-		text = describeSettings(op.Configure.GetSettings())
+		text = describeSettings(op.Configure.GetSettings(), ap.Level())
 	case *wire.Command_AlterTable:
 		if t := ap.tables.peek(ap.tables.TableOf(cmd)); t != nil && !t.state.OnlyMovesCutoff(op.AlterTable) {
-			text = describeAlter(op.AlterTable)
+			text = describeAlter(op.AlterTable, ap.Level())
 		}
 	case *wire.Command_DeleteRows:
 		if t, d := ap.tables.peek(ap.tables.TableOf(cmd)), op.DeleteRows.GetDeletion(); t != nil {
@@ -238,12 +239,15 @@ func joinPhrases(all []phrase) string {
 	return strings.Join(texts, ", and ")
 }
 
-func describeAlter(req *tampv1.AlterTableRequest) string {
+func describeAlter(req *tampv1.AlterTableRequest, level uint32) string {
 	return joinPhrases([]phrase{
 		{req.Drop != nil, describeRemoval(&tampv1.Deletion{Cells: table.CloneMessage(req.Drop)})},
 		{req.Remove != nil, "the removal of the file " + req.Remove.GetPath()},
 		{req.FormatOptions != "" || req.Schema != "", "a change of its format options or columns"},
-		{req.Policy != nil, "a change of its policy"},
+		{req.Policy != nil && (level < wire.Level6 || req.Policy.SizeVT() > 0), "a change of its policy"},
+		{level >= wire.Level6 && req.GetPacks(), "the start of its packs"},
+		{level >= wire.Level6 && req.Packs != nil && !*req.Packs, "the end of its packs"},
+		{level >= wire.Level6 && req.SafeDefaults, toSafeDefaults},
 		{req.Retention != nil, fmt.Sprintf("a change of its retention to %d s", req.Retention.GetSeconds())},
 		{req.Joining != nil, "a change of how it joins windows"},
 		{req.Downsampling != nil, "a change of its downsampling"},
@@ -258,7 +262,7 @@ func describeAlter(req *tampv1.AlterTableRequest) string {
 	})
 }
 
-func describeSettings(s *tampv1.Settings) string {
+func describeSettings(s *tampv1.Settings, level uint32) string {
 	ms := func(name string, value uint64) phrase {
 		return phrase{value != 0, fmt.Sprintf("a change of --%s to %d ms", name, value)}
 	}
@@ -271,5 +275,6 @@ func describeSettings(s *tampv1.Settings) string {
 		{s.GetStore() != nil, "a change of the store's settings"},
 		{s.GetBlocked() != nil, "a change of which builds are blocked"},
 		{s != nil && s.BalancerPaused != nil, "a pause or the resuming of the balancer"},
+		{level >= wire.Level6 && s.GetSafeDefaults(), toSafeDefaults},
 	})
 }

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -226,14 +225,12 @@ func TestTwoWindowsInARowLetTheOthersStartsPass(t *testing.T) {
 	}
 }
 
-// Its catalog is that of a table of hours, which a listing from noon must leave out. A refusal would stop that table's readers.
-func TestKnownBugUntilItHasTheSafeDefaultsATableOnlyWarnsOfARangeThatMayCutAWindow(t *testing.T) {
+// Its catalog is that of a table of hours, which a listing from noon must leave out. From level 6, the API refuses a listing with a doubt.
+func TestATableWithoutTheSafeDefaultsDoubtsARangeThatMayCutAWindow(t *testing.T) {
 	const firstDay = 1_799_366_400
-	var wrong error
-	if doubt, err := judgeStart(withWindows(t, firstDay, []int64{0}), firstDay+table.DaySeconds/2); err == nil {
-		wrong = errors.New(doubt)
+	if doubt, err := judgeStart(withWindows(t, firstDay, []int64{0}), firstDay+table.DaySeconds/2); err == nil && doubt == "" {
+		t.Error("the listing passes with no doubt")
 	}
-	known.Bug(t, wrong)
 }
 
 // The hour's rows are in files that have the whole day's, and this reader does not say that it filters them.

@@ -141,6 +141,10 @@ func (off *Offline) revive(old *Table, forgotImports bool) {
 		return true
 	})
 	t.state.DeletingPaused, t.state.Exported, t.state.Borrowed = now.DeletingPaused, now.Exported, now.Borrowed || old.state.Borrowed
+	t.state.MergingPaused = old.state.MergingPaused || now.Exported && now.MergingPaused
+	if now.Spec.GetSafeDefaults() && !old.state.Spec.GetSafeDefaults() {
+		t.state.SetSpec(table.OverlayMessage(old.state.Spec, &tampv1.TableSpec{SafeDefaults: true}))
+	}
 	t.state.WasHandedOver = now.WasHandedOver || old.state.WasHandedOver
 	// Readers may have cached something by either.
 	t.state.Version, t.state.Revision = max(now.Version, old.state.Version)+1, max(now.Revision, old.state.Revision)+1

@@ -175,6 +175,11 @@ func resultOfLost(in *wire.Ingest) *wire.Result {
 		result.Rare = cmp.Or(result.Rare, &wire.RareResult{})
 		result.Rare.From = in.From
 	}
+	if in.GuardedBefore != nil {
+		// What it read is judged by judgeLost. Its commit must still make others' reads stale.
+		result.Rare = cmp.Or(result.Rare, &wire.RareResult{})
+		result.Rare.ReadVersion = new(uint64(readNothing))
+	}
 	return result
 }
 
@@ -211,6 +216,8 @@ func (ap *applier) judgeLost(p *prospect, in *wire.Ingest) (replayed bool, obsta
 		return false, `the table may have had it already. If its rows are missing, fetch the upload and add them with "tamp put". Then give this up`
 	case in.Replaced != nil:
 		return false, "it replaced cells, which may have changed since they were read: give it up, and have its writer repeat it"
+	case in.HasRead && !keepsGuard(p.Table, p.list):
+		return false, "its rows depend on what its writer read, as an upsert's do, and another such commit has since changed the table: give it up, and have its writer repeat it"
 	case in.From != nil && *in.From < last:
 		return false, fmt.Sprintf("producer %q has since reached offset %d, so this would repeat some rows of %v: have it go on from there, and give this up", in.Producer, last, in.Stride())
 	case in.From != nil && *in.From > last:
@@ -298,8 +305,12 @@ func (ap *applier) salvageFirst(owner uint64, index int, step *wire.SalvageStep,
 	case sound && step.Kind == wire.SalvageStep_KIND_BEGIN:
 		return cmp.Or(ap.leaseTable(owner, p.state.Spec.GetName(), wire.LeaseKind_LEASE_KIND_INGEST), &wire.Outcome{})
 	case sound:
+		keptGuard := in.GuardedBefore != nil && keepsGuard(p.Table, list)
 		if answer := ap.commitCopy(owner, p.Table, in, wire.TokenOf(step.Token)); answer != nil {
 			return answer
+		}
+		if keptGuard {
+			ap.history.followGuard(index, p.Table)
 		}
 	case step.Token != nil:
 		ap.release(owner, &tampv1.ReleaseRequest{Token: step.Token})

@@ -108,6 +108,7 @@ func withIngests(list *wire.LostIngests, ingests []*wire.Ingest) *wire.LostInges
 	return &wire.LostIngests{
 		Number: list.Number, Spec: list.Spec, Ingests: ingests, WritesGivenUp: list.WritesGivenUp, Predecessor: list.Predecessor, Successor: list.Successor,
 		Removals: list.Removals, AfterRemoval: list.AfterRemoval, AdoptedRemoval: list.AdoptedRemoval, Dropped: list.Dropped, Absent: list.Absent, Unsure: list.Unsure,
+		GuardedVersion: list.GuardedVersion,
 	}
 }
 

@@ -146,6 +146,7 @@ func (ap *applier) inherit(local *Catalog) {
 	ownLevel := ap.Level()
 	ap.cluster.Level = max(ownLevel, local.state.cluster.Level)
 	ap.tables.noteEarlierCopies(ownLevel)
+	ap.noteRise(ownLevel)
 	ap.holds.inheritEditions(local)
 	ap.timeMs, ap.ageMs = max(ap.timeMs, local.state.timeMs), max(ap.ageMs, local.state.ageMs)
 	ap.leases.cacheVersion = max(ap.leases.cacheVersion, local.state.leases.cacheVersion) + 1

@@ -109,11 +109,15 @@ func (hist *shardHistory) rememberIngest(t *Table, req *wire.Result, from Origin
 	u.count, u.hash = u.count+1, table.Mix(u.hash, id, from.Counter, req.Fingerprint)
 	if u.ingests.bytes < maxUnsettledBytes {
 		runs := unsafe.Slice(unsafe.StringData(req.Runs), len(req.Runs))
-		u.ingests.add(&wire.Ingest{
+		in := &wire.Ingest{
 			Id: id, Table: uint64(t.state.TableID), Incarnation: from.Incarnation, Counter: from.Counter, Runs: runs, Producer: req.Producer, InputsHash: hist.keptHashOf(req),
 			Sequence: req.Sequence, From: req.FromOffset(), Replaced: req.Rare.GetReplace().GetCells(), WritesBefore: t.state.WritesSum, Count: u.count, Hash: u.hash,
 			FirstEpoch: firstEpoch, FirstCount: firstCount, ImportedRuns: hist.importsBeforeIngest(t), AfterDeletion: t.state.Deletions.GetLastRequest(),
-		})
+		}
+		if isGuarded(req) && hist.Level() >= wire.Level6 {
+			in.GuardedBefore, in.HasRead = new(uint64(t.state.GuardedVersion)), original.GetHasRead() || req.Rare.GetReadVersion() != readNothing
+		}
+		u.ingests.add(in)
 	}
 }
 

@@ -36,6 +36,8 @@ type Update struct {
 	Cursor Cursor
 	// ChangesOnly is false if the follower needs the whole image.
 	ChangesOnly bool
+	// Level is the cluster's, which may be above that of a past image.
+	Level uint32
 	// Pruner is set by a reader that has a filter of rows.
 	Pruner *predicate.Pruner
 	// MayEncode, if it is set, is asked before Encode works on some runs. It may wait.

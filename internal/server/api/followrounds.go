@@ -221,7 +221,7 @@ func (f *changeFinder) change(changed *catalog.ChangedTable, t *catalog.Table, n
 		change := &tableChange{name: name, shard: f.catalog.Shard(), kind: changed.Kind, readsPacks: readsPacks, store: f.catalog.Settings().GetStore()}
 		if changed.Kind != catalog.ChangedByDrop {
 			f.damaged = f.damaged || f.catalog.HasChangedInMemory(t)
-			change.update = table.Update{Image: t.Image(), ChangesOnly: changed.Kind < catalog.ChangedWholly, Changes: changed.Spans}
+			change.update = table.Update{Image: t.Image(), ChangesOnly: changed.Kind < catalog.ChangedWholly, Changes: changed.Spans, Level: f.catalog.Level()}
 		}
 		f.made[key] = change
 	}

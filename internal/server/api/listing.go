@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -50,7 +51,7 @@ func (s *Service) ListFiles(req *tampv1.ListFilesRequest, stream tampv1.Tamp_Lis
 				update, settings, err = s.awaitUpdate(ctx, shard, req, stream)
 				head.DeleteDelayMs, head.Store = settings.GetDeleteDelayMs(), settings.GetStore()
 			} else {
-				err = s.withListed(ctx, shard, req, func(_ *catalog.Reader, t *catalog.Table) { update.Image = t.ImageFor(req) })
+				err = s.withListed(ctx, shard, req, func(c *catalog.Reader, t *catalog.Table) { update.Image, update.Level = t.ImageFor(req), c.Level() })
 			}
 			if err != nil {
 				return err
@@ -139,12 +140,18 @@ func isForCopy(filter *tampv1.ListFilesRequest) bool {
 	return filter.Sequences && filter.CopiesJoining && !filter.Unfinished && !filter.Follow && filter.Backup == "" && filter.At == ""
 }
 
+// atLevel adds to a table's description what follows from the cluster's level.
+func atLevel(t *tampv1.Table, level uint32) *tampv1.Table {
+	t.SafeRefusals = level >= wire.Level6 && !t.GetSpec().GetSafeDefaults()
+	return t
+}
+
 // completeHead fills in the start of a listing's first part, and the update's pruner. Or it refuses the listing.
 func completeHead(head *tampv1.Listing, update *table.Update, filter *tampv1.ListFilesRequest) error {
 	if reason := update.Phase().NoReads(filter.Table); reason != "" && !filter.Unfinished {
 		return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, reason)
 	}
-	head.Table, head.ChangesOnly = update.Info(), update.ChangesOnly
+	head.Table, head.ChangesOnly = atLevel(update.Info(), update.Level), update.ChangesOnly
 	if isForCopy(filter) && head.Table.GetOpenDeletions() > 0 {
 		return refuse(tampv1.RefusalCode_REFUSAL_CODE_CONFLICT, "a deletion is open, and the copy would keep its rows: wait for it, or cancel it")
 	}
@@ -153,6 +160,9 @@ func completeHead(head *tampv1.Listing, update *table.Update, filter *tampv1.Lis
 		head.Table.Spec.FormatOptions = options
 	}
 	doubt, err := listing.Judge(update.Image, filter)
+	if err == nil && doubt != "" && head.Table.RefusesDoubts() {
+		err = errors.New(doubt)
+	}
 	if err != nil {
 		return badRequest(err)
 	}

@@ -131,7 +131,7 @@ func (s *Service) sendPast(head *tampv1.Listing, past backup.Past, req *tampv1.L
 		return err
 	}
 	head.Store = settings.GetStore()
-	return s.sendListing(head, table.Update{Image: past.Image}, req, stream)
+	return s.sendListing(head, table.Update{Image: past.Image, Level: s.node.Status().GetStoredLevel()}, req, stream)
 }
 
 // refusalOfBackup passes on what is an answer of the cluster's already.

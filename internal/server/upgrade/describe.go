@@ -44,7 +44,8 @@ func Describe(members []*tampv1.MemberStatus, shards []*tampv1.ShardStatus) stri
 	return fmt.Sprintf(`serving at level %d, and any member may go back; every member knows level %d, so "tamp upgrade finish" can put it in force`, inForce, known)
 }
 
-// DescribeDefaults names the step that follows an upgrade to level 5. It returns "" once that is done, or while it cannot be.
+// DescribeDefaults names the step that follows an upgrade to level 5. It returns "" once that is done, while it cannot be,
+// and from level 6, which needs no such step.
 func DescribeDefaults(members []*tampv1.MemberStatus, shards []*tampv1.ShardStatus) string {
 	var newest *tampv1.Settings
 	for _, m := range members {
@@ -52,9 +53,9 @@ func DescribeDefaults(members []*tampv1.MemberStatus, shards []*tampv1.ShardStat
 			newest = settings
 		}
 	}
-	if newest == nil || newest.GetSafeDefaults() || !slices.ContainsFunc(shards, func(s *tampv1.ShardStatus) bool { return s.GetLevel() >= wire.Level5 }) {
+	if newest == nil || newest.GetSafeDefaults() || !slices.ContainsFunc(shards, func(s *tampv1.ShardStatus) bool { return s.GetLevel() == wire.Level5 }) {
 		return ""
 	}
 	return `the cluster and its older tables keep an earlier release's defaults, which let some doubtful calls pass; ` +
-		`see what would change with "tamp upgrade defaults --dry-run", and then run "tamp upgrade defaults"`
+		`see what would change with "tamp upgrade finish --dry-run", and then run "tamp upgrade finish"`
 }

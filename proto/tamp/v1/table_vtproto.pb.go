@@ -364,6 +364,18 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.SafeRefusals {
+		i--
+		if m.SafeRefusals {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.DroppedAfterExport {
 		i--
 		if m.DroppedAfterExport {
@@ -1485,6 +1497,9 @@ func (m *Table) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.DroppedAfterExport {
+		n += 3
+	}
+	if m.SafeRefusals {
 		n += 3
 	}
 	if m.GuardedVersion != 0 {
@@ -3387,6 +3402,26 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DroppedAfterExport = bool(v != 0)
+		case 700:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SafeRefusals", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SafeRefusals = bool(v != 0)
 		case 750:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field GuardedVersion", wireType)
