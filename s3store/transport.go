@@ -16,6 +16,8 @@ const (
 	idleTimeout  = time.Minute
 	dialTimeout  = 5 * time.Second
 	tlsTimeout   = 10 * time.Second
+	// A body is sent after this long, even if the server has not asked for it.
+	continueTimeout = 2 * time.Second
 	// A small object and its headers take one call.
 	bufferBytes = 8 << 10
 )
@@ -29,9 +31,18 @@ func (s *Store) sendByTransport(ctx context.Context, r request, h *head) (*http.
 	if r.method != http.MethodPut && r.method != http.MethodPost {
 		return s.transport.RoundTrip(signed)
 	}
+	// A server may refuse a request by its headers and close the connection, and net/http then often reports only its failed
+	// write. Asking before the body is sent costs a round trip, so that is done only for a while after such a failure.
+	if signed.Body != nil && time.Since(time.Unix(0, s.cutOffAt.Load())).Abs() < s.patience {
+		signed.Header.Set("Expect", "100-continue")
+		signed.ProtoMajor, signed.ProtoMinor = 1, 1 // Otherwise net/http does not wait for the answer.
+	}
 	leaving := &departure{}
 	answer, err := s.transport.RoundTrip(leaving.follow(signed, r.body))
 	if err != nil && leaving.holdBack() {
+		if leaving.connected.Load() && ctx.Err() == nil {
+			s.cutOffAt.Store(time.Now().UnixNano())
+		}
 		return nil, unsentError{err}
 	}
 	return answer, err
@@ -52,14 +63,15 @@ func (s *Store) httpRequest(ctx context.Context, r request, h *head) *http.Reque
 
 func newTransport() *http.Transport {
 	return &http.Transport{
-		Proxy:               http.ProxyFromEnvironment,
-		DialContext:         dialDirect,
-		TLSHandshakeTimeout: tlsTimeout,
-		MaxIdleConnsPerHost: maxIdleConns,
-		IdleConnTimeout:     idleTimeout,
-		DisableCompression:  true,
-		ReadBufferSize:      bufferBytes,
-		WriteBufferSize:     bufferBytes,
+		Proxy:                 http.ProxyFromEnvironment,
+		DialContext:           dialDirect,
+		TLSHandshakeTimeout:   tlsTimeout,
+		ExpectContinueTimeout: continueTimeout,
+		MaxIdleConnsPerHost:   maxIdleConns,
+		IdleConnTimeout:       idleTimeout,
+		DisableCompression:    true,
+		ReadBufferSize:        bufferBytes,
+		WriteBufferSize:       bufferBytes,
 	}
 }
 
