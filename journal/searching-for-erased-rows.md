@@ -22,3 +22,13 @@
 
 **The test** plants a value in each way that was known, applies a fault, and deletes the value. It then does only what the deletion tells an operator to do. At *erased* it searches every byte of the store, and it fails if *erased* does not come.
 Its first run found [an eleventh way](bugs/erased-beside-its-own-request.md). It has no workers, so it says nothing of what a rewrite leaves in a file.
+
+## What is left
+
+**A replay in a pack.** A writer may replay a commit with the deleted rows after the purge. Its file is refused, and stays in its pack while the other files do. Three cures were thought through, and none was built:
+
+- Taking *erased* back at every refused replay would do so whenever a writer of the table restarts. Each such pack lasts for a round of backups, so a writer that restarts daily would keep every deletion from being erased.
+- Letting the search count any pack with an uncommitted file has the same fault.
+- The right test is whether the replayed commit is older than the deletion. A producer's record has no version or time of its commits, so that needs a new field in it.
+
+**A rollback** is noticed only at the leader's next look at its chain, so *erased* can be stale for that long.

@@ -110,6 +110,9 @@ func (s *Store) List(ctx context.Context, prefix, after string) (entries []Entry
 
 // listChildren returns a page, and whether more may follow. Only a delimiter gives subfolders. Without one, such a page is full.
 func (s *Store) listChildren(ctx context.Context, prefix, after, delimiter string) (children []child, more bool, _ error) {
+	if ListsOldVersions(ctx) {
+		return s.listVersions(ctx, prefix, after, delimiter)
+	}
 	type listing struct {
 		// It is a pointer so that some other document cannot pass for an empty listing.
 		IsTruncated           *bool
@@ -145,18 +148,11 @@ func (s *Store) listChildren(ctx context.Context, prefix, after, delimiter strin
 		if err != nil {
 			return nil, false, err
 		}
-		objects := len(page.Contents)
-		for _, folder := range page.CommonPrefixes {
-			page.Contents = append(page.Contents, Entry{Path: folder.Prefix})
+		found, err := s.childrenOf(prefix, page.EncodingType, page.Contents, page.CommonPrefixes)
+		if err != nil {
+			return nil, false, err
 		}
-		for i, entry := range page.Contents {
-			if entry.Path, err = s.unescape(page.EncodingType, entry.Path); err != nil {
-				return nil, false, err
-			}
-			if i < objects || len(entry.Path) > len(prefix) {
-				children = append(children, child{entry, i >= objects})
-			}
-		}
+		children = append(children, found...)
 		switch next := page.NextContinuationToken; {
 		case page.IsTruncated != nil && !*page.IsTruncated:
 			return children, false, nil
@@ -168,6 +164,26 @@ func (s *Store) listChildren(ctx context.Context, prefix, after, delimiter strin
 			query.Set("continuation-token", next)
 		}
 	}
+}
+
+// childrenOf decodes one answer.
+func (s *Store) childrenOf(prefix, encoding string, objects []Entry, folders []struct{ Prefix string }) (children []child, err error) {
+	for _, object := range objects {
+		if object.Path, err = s.unescape(encoding, object.Path); err != nil {
+			return nil, err
+		}
+		children = append(children, child{Entry: object})
+	}
+	for _, folder := range folders {
+		path, err := s.unescape(encoding, folder.Prefix)
+		if err != nil {
+			return nil, err
+		}
+		if len(path) > len(prefix) {
+			children = append(children, child{Entry{Path: path}, true})
+		}
+	}
+	return children, nil
 }
 
 // unescape takes a key of a listing, and the encoding that the listing says that it has.

@@ -9,6 +9,14 @@ import (
 	"strings"
 )
 
+const (
+	keptAsVersions = "old versions, since "
+	untilExpired   = ", until a lifecycle rule has expired them; the coordinators need s3:ListBucketVersions to see that"
+)
+
+// KeepsOnlyVersions reports whether an answer of KeepsDeleted is about versions, which a listing under [WithOldVersions] shows.
+func KeepsOnlyVersions(answer string) bool { return strings.HasPrefix(answer, keptAsVersions) }
+
 // KeepsDeleted returns what may keep an object's bytes in the bucket after the object is deleted, in words that can
 // follow "kept by". It returns "" only if the bucket says that it has never had versioning. Object lock needs
 // versioning, so that answer covers it too.
@@ -31,9 +39,9 @@ func (s *Store) KeepsDeleted(ctx context.Context) (string, error) {
 		// A server that does not know the question takes it for a listing.
 		return "perhaps old versions, since the bucket will not say whether it has versioning", nil
 	case answer.Status == "Suspended":
-		return "old versions, since the bucket's versioning is only suspended", nil
+		return keptAsVersions + "the bucket's versioning is only suspended" + untilExpired, nil
 	case answer.Status != "":
-		return "old versions, since the bucket has versioning or object lock", nil
+		return keptAsVersions + "the bucket has versioning or object lock" + untilExpired, nil
 	case strings.HasSuffix(s.host, "storage.googleapis.com"):
 		return "perhaps Google Cloud Storage's soft delete, which is on by default and does not show through S3", nil
 	}

@@ -202,9 +202,10 @@ func (e *eraser) step(ctx context.Context) (time.Duration, error) {
 			return 0, err
 		}
 	}
+	canSearch := v.bucketKeeps == "" || s3store.KeepsOnlyVersions(v.bucketKeeps)
 	for _, work := range v.work {
-		if n := len(work.ToSearch); n > 0 && v.bucketKeeps == "" && e.isDue(request{work.Table, true, work.ToSearch[n-1].Shown.Request}) {
-			if err := e.search(ctx, v, store, work, work.ToSearch, allPlaces); err != nil {
+		if n := len(work.ToSearch); n > 0 && canSearch && e.isDue(request{work.Table, true, work.ToSearch[n-1].Shown.Request}) {
+			if err := e.searchEverywhere(ctx, v, store, work); err != nil {
 				failure = err
 			} else if len(work.Erased) == 0 {
 				e.searchedOn[work.Table] = e.dayOf(work.Table)

@@ -238,3 +238,17 @@ func (c *skippingClock) Now() time.Time { return time.Now().Add(time.Duration(c.
 func TestADeletionThatFindsNoRowsLeavesNoRequestInTheStore(t *testing.T) {
 	tryErasure(t, beginnings[0])
 }
+
+func TestOldVersionsHoldADeletionUntilTheyExpire(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.Store.ExpireVersions()
+		w.createTable(0)
+		w.ingest(w.Table("t"))
+		w.deleteSecret()
+		if time.Sleep(5 * time.Minute); !strings.Contains(w.deletion().KeptBy, "old versions") {
+			w.Fatalf("with its old versions, the deletion is %v", w.deletion())
+		}
+		w.Store.ExpireVersions()
+		w.wantErased()
+	})
+}

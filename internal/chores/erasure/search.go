@@ -22,9 +22,17 @@ type place func(*search, context.Context) (found string, _ error)
 var ownPlaces = []place{(*search).chains, (*search).leases, (*search).uploads, (*search).packs, (*search).editions}
 
 // allPlaces are where a first search looks, in order.
-var allPlaces = append(slices.Clone(ownPlaces), (*search).droppedTables, (*search).copies, (*search).imports,
+var allPlaces = append(slices.Clone(ownPlaces), (*search).droppedTables, (*search).copies, (*search).imports)
+
+// searchEverywhere takes an old version for the object itself, in a bucket that keeps those.
+func (e *eraser) searchEverywhere(ctx context.Context, v view, store Store, work catalog.ErasureWork) error {
+	if v.bucketKeeps != "" {
+		return e.search(s3store.WithOldVersions(ctx), v, store, work, work.ToSearch, allPlaces)
+	}
 	// This comes last. If the bucket has never had versioning by now, all that the others missed is really gone.
-	func(s *search, ctx context.Context) (string, error) { return s.store.KeepsDeleted(ctx) })
+	versioning := func(s *search, ctx context.Context) (string, error) { return s.store.KeepsDeleted(ctx) }
+	return e.search(ctx, v, store, work, work.ToSearch, append(slices.Clone(allPlaces), versioning))
+}
 
 // A search looks in the store for anything that may have the rows of some deletions of one table.
 type search struct {

@@ -34,9 +34,11 @@ type Hook func(Request) error
 
 // A Store is a roster.Store in memory.
 type Store struct {
-	mu            sync.Mutex
-	disk          Disk
-	uploads       []s3store.Multipart
+	mu      sync.Mutex
+	disk    Disk
+	uploads []s3store.Multipart
+	// versions has the deleted objects, once the store has versioning.
+	versions      Disk
 	quota         int
 	before, after Hook
 	spoils        func(Request) bool
@@ -187,6 +189,7 @@ func (s *Store) VerifyRecorded(ctx context.Context, path string, size int64) err
 // List returns one page.
 func (s *Store) List(ctx context.Context, prefix, after string) (page []s3store.Entry, err error) {
 	err = s.request(ctx, Request{"LIST", prefix}, func(d Disk) error {
+		d = s.shownTo(ctx, d)
 		paths := d.under(prefix, after)
 		for _, path := range paths[:min(len(paths), s3store.PageSize)] {
 			page = append(page, s3store.Entry{Path: path, Bytes: int64(len(d[path]))})
@@ -249,6 +252,9 @@ func (s *Store) Delete(ctx context.Context, paths []string) map[string]error {
 	}
 	err := s.request(ctx, Request{"DELETE", paths[0]}, func(d Disk) error {
 		for _, path := range paths {
+			if data, found := d[path]; found && s.versions != nil {
+				s.versions[path] = data
+			}
 			delete(d, path)
 		}
 		return nil
