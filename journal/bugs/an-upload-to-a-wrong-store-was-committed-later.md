@@ -6,7 +6,7 @@
 
 **Cause.** No lease runs out while the store lease is gone, and nothing asked where an open upload had gone meanwhile.
 
-**Fix.** From level 6, a shard ends every ingest, block and attempt when it has found the store sound again after lost links. Their commits are late, and writers upload again. Pins stay.
+**Fix.** From level 6, a shard ends every ingest, block and attempt when it has found the store sound again after lost links. Their commits are late, and writers upload again. Pins stay. A shard that had no leader when the store was found wrong is told once the store is back. It can acknowledge such a commit in the seconds before that, and so can one that is still down then.
 
 **Test.** `TestAnUploadThatWentToAWrongStoreIsNotCommittedOnceTheRightOneIsBack`. The history checker now allows a lease to end early after a wrong store, as it does after a move.
 

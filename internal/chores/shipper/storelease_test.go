@@ -514,3 +514,21 @@ func TestAnUploadThatWentToAWrongStoreIsNotCommittedOnceTheRightOneIsBack(t *tes
 		wantService(c, time.Second)
 	})
 }
+
+func TestAShardThatWasDownWhileTheStoreWasWrongEndsItsUploadsToo(t *testing.T) {
+	inCluster(t, onebox.Options{Shards: 2, FailsCallsToCrashedShards: true}, func(c onebox.Table) {
+		inShard(c, 0).Ingest(1)
+		c = inShard(c, 1)
+		lease := c.Do(c.BeginIngest())
+		time.Sleep(aWhile)
+		c.CrashShard(1)
+		right := c.Store.Mount(onebox.Disk{})
+		time.Sleep(10 * time.Minute)
+		upload := c.Upload(lease, 1)
+		c.Store.Mount(right)
+		c.Resume(1)
+		if time.Sleep(10 * time.Second); acknowledges(c, upload) {
+			c.T.Errorf("the store lacks %s, and its commit was acknowledged", upload.Path)
+		}
+	})
+}

@@ -19,7 +19,7 @@ func (s *Shipper) clearStore(ctx context.Context) (time.Duration, error) {
 		return askEvery, err
 	}
 	// Its own comes first, so that a shard which lacks files troubles no other.
-	if chores.Settle(ctx, s.shard, s.id) != nil || s.eachOtherShard(func(other uint32) error { return s.settleIfLed(ctx, other) }) != nil {
+	if chores.Settle(ctx, s.shard, s.id) != nil || s.eachOtherShard(func(other uint32) error { return s.settleIfLed(ctx, other, v.RollbackIn(s.id)) }) != nil {
 		return askEvery, nil //nolint:nilerr // The shard that cannot save reports the cause.
 	}
 	_, err = s.logStep(ctx, v, &wire.ChainStep{Step: &wire.ChainStep_Cleared{Cleared: v.RollbacksMark()}})
@@ -27,11 +27,18 @@ func (s *Shipper) clearStore(ctx context.Context) (time.Duration, error) {
 }
 
 // settleIfLed passes over a shard that has no leader, since its disks may be lost. If it comes back and misses its links, it says so.
-func (s *Shipper) settleIfLed(ctx context.Context, shard uint32) error {
+// One that had no leader when this shard missed its own hears of that now, since its open uploads may be in the wrong store too.
+func (s *Shipper) settleIfLed(ctx context.Context, shard uint32, news *wire.Rollback) error {
 	brief, cancel := context.WithTimeout(ctx, leastWatch)
 	defer cancel()
-	if _, err := chores.AskChain(brief, s.shard, shard); err != nil {
+	theirs, err := chores.AskChain(brief, s.shard, shard)
+	if err != nil {
 		return ctx.Err()
+	}
+	if !theirs.HasHeard(news) {
+		if err := s.tellOfRollback(ctx, shard, news); err != nil {
+			return err
+		}
 	}
 	return chores.Settle(ctx, s.shard, shard)
 }

@@ -140,7 +140,7 @@ func TestAnExcuseCoversOnlyWhatItExplains(t *testing.T) {
 			a, b := s.ingest(), s.ingest()
 			if !excused {
 				s.fault(&Fault{Effect: Effect_EFFECT_WRONG_STORE})
-				s.idle(2 * time.Second)
+				s.idle(6 * time.Second)
 			}
 			l := s.poll(a, b)
 			if excused {

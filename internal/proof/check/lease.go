@@ -187,8 +187,7 @@ func (c *Checker) closedFrom(l *lease) time.Duration {
 	from := c.overriddenFrom(l)
 	for _, f := range c.faults {
 		moved := f.effect == Effect_EFFECT_STORE_MOVE && l.granted.sent <= f.received
-		// A leader may report a wrong store just after the right one is back.
-		wrong := f.effect == Effect_EFFECT_WRONG_STORE && l.granted.sent-time.Second <= f.received
+		wrong := f.effect == Effect_EFFECT_WRONG_STORE && l.granted.sent <= c.lastNewsOf(f)
 		if l.kind != pin && (moved || wrong) {
 			from = min(from, f.sent)
 		}

@@ -102,7 +102,7 @@ func (c *Checker) Add(e *Event) {
 	case *Event_Inventory:
 		c.addInventory(at, what.Inventory)
 	case *Event_Fault:
-		f := fault{at, what.Fault.GetEffect(), time.Duration(what.Fault.GetJumpNs()), what.Fault.Shard, what.Fault.GetTarget(), what.Fault.GetRolledBack()}
+		f := fault{at, what.Fault.GetEffect(), time.Duration(what.Fault.GetJumpNs()), what.Fault.Shard, what.Fault.GetTarget(), what.Fault.GetRolledBack(), false}
 		c.faults = append(c.faults, f)
 		if f.jump > 0 {
 			c.jumps = append(c.jumps, f)

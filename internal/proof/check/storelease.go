@@ -25,8 +25,25 @@ func (c *Checker) addOutagesOfTheStore() {
 			}
 			if lease != 0 && f.sent < f.received {
 				f.effect, f.received = Effect_EFFECT_OUTAGE, max(f.received, f.received+storeLeaseBackWithin) // It may never have ended.
+				f.ofStore = true
 				c.faults = append(c.faults, f)
 			}
 		}
 	}
+}
+
+// lastNewsOf returns by when every shard has heard that the store was wrong. One that is in an outage of its own meanwhile hears
+// only before its next sweep. A fault that takes no time is that news itself.
+func (c *Checker) lastNewsOf(wrong fault) time.Duration {
+	if wrong.sent == wrong.received {
+		return wrong.received
+	}
+	by := max(wrong.received, wrong.received+storeLeaseBackWithin)
+	ofMembers := func(f fault) bool {
+		return f.effect == Effect_EFFECT_OUTAGE && !f.ofStore && f.sent <= by && wrong.sent <= f.received
+	}
+	if slices.ContainsFunc(c.faults, ofMembers) {
+		return never
+	}
+	return by
 }

@@ -35,6 +35,8 @@ type fault struct {
 	target string
 	// See Fault.
 	rolledBack bool
+	// It is an outage that follows from a fault of the store.
+	ofStore bool
 }
 
 // An idlePoll is a slot that waited from sent to received. A slot polls again after each empty answer, and is

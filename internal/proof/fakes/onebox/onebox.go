@@ -55,6 +55,8 @@ type Options struct {
 	Env     chores.Env
 	// ChoreLag is how long a chore waits for the answer to what it logs.
 	ChoreLag time.Duration
+	// FailsCallsToCrashedShards has Log fail after a moment, as a door does, and not wait for such a shard.
+	FailsCallsToCrashedShards bool
 	// Stores are by endpoint. If it is nil, the cluster gets an empty store.
 	Stores map[string]*Store
 
@@ -425,6 +427,13 @@ func (c *Cluster) Try(ctx context.Context, id uint32, cmd *wire.Command) *wire.O
 
 // Log implements chores.Logger.
 func (c *Cluster) Log(ctx context.Context, id uint32, commands ...*wire.Command) (first *wire.Outcome, err error) {
+	if c.options.FailsCallsToCrashedShards {
+		var up bool
+		if c.turn(func() { up = slices.ContainsFunc(c.hosts[id], func(h *host) bool { return !h.down }) }); !up {
+			time.Sleep(time.Second)
+			return nil, errors.New("the shard has no leader")
+		}
+	}
 	for _, cmd := range commands {
 		outcome := c.Try(ctx, id, cmd)
 		if outcome == nil {
