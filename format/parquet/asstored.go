@@ -74,6 +74,9 @@ func (j *job) columnsToWrite(inputs []*input, kept habits) *columns.Schema {
 		}
 	}
 	pads := len(absent) <= maxAbsentColumns && kept.frame == nil
+	if j.published { // Some Iceberg engines misread a file that lacks a column.
+		pads = kept.frame == nil || kept.frame.HasTextLabels()
+	}
 	// Only a file that has an open column can tell how it is read.
 	return j.table.Only(func(c *columns.Field) bool {
 		counts := aggregateOf(j.task.Job.GetRewrite().GetFold(), c.Name) == tampv1.Aggregate_AGGREGATE_COUNT

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 
 	"github.com/apache/arrow-go/v18/arrow"
@@ -17,7 +16,11 @@ import (
 )
 
 // A Lack is the columns that one file has only in its path.
-type Lack struct{ values []pathValue }
+type Lack struct {
+	values []pathValue
+	// julian says that Spark reads some of the file's own days in its older calendar.
+	julian bool
+}
 
 // Lacks reads a file's footer, and returns the columns of its path that it does not have.
 func Lacks(path string, file io.ReaderAt, size int64) (Lack, error) {
@@ -26,7 +29,11 @@ func Lacks(path string, file io.ReaderAt, size int64) (Lack, error) {
 		return Lack{}, err
 	}
 	values, err := in.lackedValues(path)
-	return Lack{values}, err
+	if err != nil || len(values) == 0 {
+		return Lack{}, err
+	}
+	own, err := in.describe()
+	return Lack{values, err == nil && own.HasJulianDays()}, nil // The copy's inspection gives that error.
 }
 
 // Names is empty if the file lacks nothing.
@@ -38,7 +45,26 @@ func (l Lack) Names() (names []string) {
 }
 
 // Add lets a file's values decide the types. Add every file before completing any.
-func (c *PathColumns) Add(l Lack) { c.see(l.values) }
+func (c *PathColumns) Add(l Lack) {
+	c.see(l.values)
+	c.julian = c.julian || l.julian
+}
+
+// takesGregorianDays reports whether a copy is to lose Spark's older calendar, in which a path's date was never counted.
+// A file has one calendar for all its columns, and a column has one in all its files. So the older one stays if a file's own
+// days need it, or if the table already has the column in it.
+func (c *PathColumns) takesGregorianDays(l Lack, fields []*columns.Field) bool {
+	for _, f := range fields {
+		if f.Type.Logical != "DATE" && f.Type.Logical != "TIMESTAMP" {
+			continue
+		}
+		if declared := c.table.Column(f.Name); declared != nil && !declared.Untyped() {
+			return !l.julian && declared.Calendar == ""
+		}
+		return !c.julian
+	}
+	return false
+}
 
 // A Completed file is a copy of one, with the columns that it lacked. It is the first Kept bytes of the original, and then Tail.
 // So no page of the original is decoded or changed, and the same original always gives the same copy.
@@ -83,6 +109,7 @@ func (c *PathColumns) Complete(l Lack, file io.ReaderAt, size int64) (_ Complete
 		}
 		a.fields = append(a.fields, c.field(v))
 	}
+	a.gregorian = c.takesGregorianDays(l, a.fields)
 	kept := size - int64(trailerBytes+len(encoded))
 	a.file.add(file, column.Extent{Length: kept})
 	if encoded, err = a.extend(encoded); err != nil {
@@ -101,6 +128,8 @@ type addition struct {
 	// added has only the new columns.
 	added *schema
 	file  *pieces
+	// gregorian takes Spark's older calendar out of the metadata.
+	gregorian bool
 }
 
 // extend adds the new columns' pages to the file, and returns the footer that describes them too. It edits the footer's
@@ -217,17 +246,31 @@ func (a *addition) writeChunk(index int, rows int64, sink column.Sink) (*column.
 	return w.Finish()
 }
 
+// entry returns the copy's value for one key of the original's metadata.
+func (a *addition) entry(key, value string) (_ string, kept bool) {
+	if kept = !namesColumns(key); kept && a.gregorian {
+		value, kept = columns.InGregorianDays(key, value)
+	}
+	return columns.WithAddedColumns(key, value, a.fields), kept
+}
+
 // keyValues adds the columns to the schemas that Arrow's readers and Spark take from a file's metadata, and drops any other schema.
 func (a *addition) keyValues() ([][]byte, error) {
-	entries := slices.DeleteFunc(slices.Clone(a.in.metadata), func(entry footer.KeyValue) bool { return namesColumns(entry.Key) })
+	var entries []footer.KeyValue
+	for _, entry := range a.in.metadata {
+		if value, kept := a.entry(entry.Key, entry.Value); kept {
+			entries = append(entries, footer.KeyValue{Key: entry.Key, Value: value})
+		}
+	}
 	for i, entry := range entries {
-		if entries[i].Value = columns.WithAddedColumns(entry.Key, entry.Value, a.fields); entry.Key != columns.ArrowKey {
+		if entry.Key != columns.ArrowKey {
 			continue
 		}
-		metadata := a.in.arrow.Metadata().ToMap()
-		maps.DeleteFunc(metadata, func(key, _ string) bool { return namesColumns(key) })
-		for key, value := range metadata {
-			metadata[key] = columns.WithAddedColumns(key, value, a.fields)
+		metadata := map[string]string{}
+		for key, value := range a.in.arrow.Metadata().ToMap() {
+			if value, kept := a.entry(key, value); kept {
+				metadata[key] = value
+			}
 		}
 		fields := append(a.in.arrow.Fields(), (&columns.Schema{Columns: a.fields}).Arrow(nil, nil).Fields()...)
 		message, err := columns.EncodeArrow(arrow.NewSchema(fields, new(arrow.MetadataFrom(metadata))))

@@ -84,6 +84,8 @@ type PathColumns struct {
 	table *columns.Schema
 	// inferred has the narrowest type that holds each column's values so far. A column with only nulls has none.
 	inferred map[string]columns.Type
+	// julian says that some file has days of its own in Spark's older calendar.
+	julian bool
 }
 
 var (
@@ -98,7 +100,7 @@ func NewPathColumns(table *tampv1.TableSpec) (*PathColumns, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &PathColumns{c.table, map[string]columns.Type{}}, nil
+	return &PathColumns{table: c.table, inferred: map[string]columns.Type{}}, nil
 }
 
 // see must have every file before any is completed.

@@ -3,6 +3,7 @@ package parquet_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -43,6 +44,41 @@ func TestAPublishedTableGetsOnlyCodecsAndEncodingsThatAllEnginesRead(t *testing.
 		wantSoundCopy(t, tb.spec, bytes.NewReader(tb.store.Object(tb.runs[0].Files[0].Path)))
 		if err := errors.Join(check(tb.store.Object(tb.runs[1].Files[0].Path)), check(tb.merge(t, 1)[0])); err != nil {
 			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestARewriteGivesAPublishedFileAllNewColumns(t *testing.T) {
+	type row struct {
+		K  int64 `parquet:"k"`
+		ID int64 `parquet:"id"`
+	}
+	const frame = `{"index_columns":["id"],"column_indexes":[{"pandas_type":%q}],"columns":[{"name":"id","field_name":"id"}]}`
+	for name, c := range map[string]struct {
+		pandas string
+		added  int
+		gains  bool
+	}{
+		"many columns": {"{}", 101, true},
+		"an index":     {fmt.Sprintf(frame, "unicode"), 1, true},
+		// pandas would fail to parse the new column's name.
+		"labels that are numbers": {fmt.Sprintf(frame, "int64"), 1, false},
+	} {
+		tb := newTable("k")
+		tb.mustIngest(t, fileWith(t, []row{{1, 7}}, pq.KeyValueMetadata("pandas", c.pandas)))
+		tb.spec.Iceberg = &tampv1.Iceberg{}
+		wider := pq.Group{"k": pq.Int(64), "id": pq.Int(64)}
+		for i := range c.added {
+			wider[fmt.Sprint("n", i)] = pq.Optional(pq.Int(64))
+		}
+		tb.mustPut(t, fileWith(t, []map[string]any{{"k": int64(2), "id": int64(9)}}, pq.NewSchema("schema", wider)))
+		data := tb.merge(t, 1)[0]
+		w, err := parquet.NewWriter(tb.spec, worker.NewTask(&tampv1.Lease{Table: tb.spec}, tb.store, nil))
+		if err == nil {
+			err = w.CheckForEngines(bytes.NewReader(data), int64(len(data)))
+		}
+		if c.gains && err != nil || !c.gains && !errors.Is(err, parquet.ErrLacksField) {
+			t.Errorf("%s: after a rewrite: %v", name, err)
 		}
 	}
 }

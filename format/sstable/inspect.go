@@ -74,6 +74,8 @@ func inspectRows(t *table) (*tampv1.File, error) {
 			return inspected, nil
 		case err != nil:
 			return nil, err
+		case len(row.Key) > format.MaxKeyBytes:
+			return nil, unsupported("key %.80q has %d bytes, and the limit is %d", row.Key, len(row.Key), format.MaxKeyBytes)
 		case first:
 			inspected.MinKey = bytes.Clone(row.Key)
 		}

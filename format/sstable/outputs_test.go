@@ -19,6 +19,7 @@ import (
 	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/format/sstable"
 	"github.com/quarrystone/tamp/internal/proof/fakes/memstore"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
@@ -157,6 +158,36 @@ func TestFilesOfRocksDBAreReadOrRefusedAndStayItsOwn(t *testing.T) {
 	if _, err := sstable.Inspect(bytes.NewReader(blob), int64(len(blob))); !errors.Is(err, format.ErrUnsupported) {
 		t.Errorf("a file with a blob value gave %v", err)
 	}
+}
+
+// withMiddleKeyOf returns a file of many blocks, whose first and last keys are short.
+func withMiddleKeyOf(length int, kind pebblesst.TableFormat) []byte {
+	rows := make([]format.Row, 2000)
+	for i := range rows {
+		rows[i] = format.Row{Key: fmt.Appendf(nil, "k%04d", i), Value: []byte("a value of some length")}
+	}
+	rows[1000].Key = append(rows[1000].Key, bytes.Repeat([]byte("x"), length-5)...)
+	return byPebble(pebblesst.WriterOptions{TableFormat: kind}, rows...)
+}
+
+func TestAFileOfRocksDBIsRefusedForALongKeyAnywhere(t *testing.T) {
+	for _, length := range []int{format.MaxKeyBytes, format.MaxKeyBytes + 1} {
+		data := withMiddleKeyOf(length, pebblesst.TableFormatRocksDBv2)
+		if _, err := sstable.Inspect(bytes.NewReader(data), int64(len(data))); errors.Is(err, format.ErrUnsupported) != (length > format.MaxKeyBytes) {
+			t.Errorf("a key of %d bytes gave %v", length, err)
+		}
+	}
+}
+
+func TestKnownBugAnImportMissesALongKeyInsideAFileOfPebble(t *testing.T) {
+	data := withMiddleKeyOf(format.MaxKeyBytes+1, pebblesst.TableFormatPebblev2)
+	var wrong error
+	if _, err := sstable.Inspect(bytes.NewReader(data), int64(len(data))); err == nil {
+		wrong = errors.New("a file that no merge takes was not refused")
+	} else if !errors.Is(err, format.ErrUnsupported) {
+		t.Fatal(err)
+	}
+	known.Bug(t, wrong)
 }
 
 func TestRangeDeletionsThatNoPropertyCountsAreRefused(t *testing.T) {

@@ -1,6 +1,7 @@
 package columns
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -46,6 +47,9 @@ func Alter(table Spec, formatOptions string) (Change, error) {
 	if err := CheckCount(len(wanted.Columns)); err != nil && len(wanted.Columns) > len(before.Columns) {
 		return change, err
 	}
+	if err := before.checkNewNames(wanted); err != nil {
+		return change, err
+	}
 	after, err := before.extended(wanted)
 	switch {
 	case err == nil:
@@ -60,6 +64,28 @@ func Alter(table Spec, formatOptions string) (Change, error) {
 		change.Misfit = before.misfitOf(after)
 	}
 	return change, nil
+}
+
+// checkNewNames holds the columns and fields that the table lacks so far to the rules that a writer's rows must follow.
+func (s *Schema) checkNewNames(wanted *Schema) error {
+	had := map[string]bool{}
+	for _, c := range s.Columns {
+		c.Walk(func(path string, _ *Field) { had[path] = true })
+	}
+	checkAmong := func(fields []*Field, prefix string) error {
+		isOld := func(f *Field) bool { return had[prefix+f.Name] }
+		old := slices.DeleteFunc(slices.Clone(fields), func(f *Field) bool { return !isOld(f) })
+		return checkCase(old, slices.DeleteFunc(slices.Clone(fields), isOld), prefix)
+	}
+	err := cmp.Or(CheckNames(func(name string) bool { return !had[name] && wanted.Column(name) != nil }), checkAmong(wanted.Columns, ""))
+	for _, c := range wanted.Columns {
+		c.Walk(func(path string, f *Field) {
+			if f.Kind == Struct {
+				err = cmp.Or(err, checkAmong(f.Fields, path+"."))
+			}
+		})
+	}
+	return err
 }
 
 // misfitOf says what a schema that replaces s would do to the files of s, or nothing if it reads them as s does.

@@ -142,22 +142,31 @@ func (f Frame) Integers() (names []string) {
 // pandas leaves labels of these kinds as text. fastparquet calls any "mixed-integer".
 var textLabels = []string{"unicode", "string", "object", "mixed", "mixed-integer", "empty"}
 
-// Layout is "" for the plain one. Frames that have the same give all their columns the same labels and roles.
-func (f Frame) Layout() string {
-	var kinds []string
+func (f Frame) labelKinds() (kinds []string) {
 	for _, level := range member[[]any](f.metadata, "column_indexes") {
 		described, _ := level.(object)
 		kinds = append(kinds, member[string](described, "pandas_type"))
 	}
+	return kinds
+}
+
+// HasTextLabels reports whether pandas can read the frame beside a column of any name. Otherwise it parses each name, for
+// example as an integer.
+func (f Frame) HasTextLabels() bool {
+	kinds := f.labelKinds()
+	return len(kinds) == 0 || len(kinds) == 1 && slices.Contains(textLabels, kinds[0])
+}
+
+// Layout is "" for the plain one. Frames that have the same give all their columns the same labels and roles.
+func (f Frame) Layout() string {
 	labels, renamed := object{}, false
 	for name, entry := range objectsByName(member[[]any](f.metadata, "columns"), "field_name") {
 		labels[name], renamed = entry["name"], renamed || entry["name"] != nil && entry["name"] != name
 	}
-	areTexts := len(kinds) == 0 || len(kinds) == 1 && slices.Contains(textLabels, kinds[0])
-	if len(f.Index()) == 0 && areTexts && !renamed {
+	if len(f.Index()) == 0 && f.HasTextLabels() && !renamed {
 		return ""
 	}
-	return jsonText([]any{f.Index(), kinds, labels})
+	return jsonText([]any{f.Index(), f.labelKinds(), labels})
 }
 
 // Apply returns the entry for [PandasKey] of a file that has this layout, and the frame's own columns in the types of s.

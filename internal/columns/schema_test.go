@@ -54,6 +54,26 @@ func TestTheIDsOfAnOlderTableStayAsItsOlderWritersAddFields(t *testing.T) {
 	}
 }
 
+func TestOptionsCannotAddANameThatRowsCannot(t *testing.T) {
+	t.Parallel()
+	for to, want := range map[string]string{
+		`INT32>","__filename":"INT64"`:                         "pyarrow cannot query",
+		`INT32>","K":"INT64"`:                                  "differs only in case",
+		`INT32, \"A\" INT32>"`:                                 "differs only in case",
+		`INT32>","l":"LIST<STRUCT<\"x\" INT32, \"X\" INT32>>"`: "differs only in case",
+	} {
+		_, err := Alter(optionsOnly(olderOptions), strings.Replace(olderOptions, `INT32>"`, to, 1))
+		if err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s gave %v", to, err)
+		}
+	}
+	// An earlier release took such names, and their table must still gain columns.
+	odd := &tampv1.TableSpec{FormatOptions: strings.Replace(olderOptions, `"s.a"`, `"K":"INT64","__filename"`, 1)}
+	if _, extends := altered(t, odd, `"K"`, `"new":"INT64","K"`); !extends {
+		t.Error("a table that has such names did not gain a column")
+	}
+}
+
 func TestADownsamplingCanBeGivenAgainOnceOneOfItsColumnsIsDropped(t *testing.T) {
 	t.Parallel()
 	s := must(Load(optionsOnly(`{"sort_by":["k"],"columns":{"k":"INT64","v":"INT64","n":"INT64"}}`)))

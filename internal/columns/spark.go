@@ -46,6 +46,23 @@ func (f *Field) calendarRule() (_ calendarRule, hasDays bool) {
 	return datetimeRule, f.Type.Logical == "DATE" || f.Type.Logical == "TIMESTAMP"
 }
 
+// HasJulianDays reports whether Spark reads any date or timestamp of a file in its older calendar. INT96 has a rule of its own.
+func (s *Schema) HasJulianDays() (has bool) {
+	for _, c := range s.Columns {
+		c.Walk(func(_ string, f *Field) { has = has || f.Calendar != "" && f.Type.Physical != "INT96" })
+	}
+	return has
+}
+
+// InGregorianDays returns what an entry of a file's metadata must become so that Spark reads its dates and timestamps in
+// today's calendar. INT96 keeps its calendar.
+func InGregorianDays(key, value string) (_ string, kept bool) {
+	if key == sparkVersionKey {
+		value = max(value, datetimeRule.firstGregorianVersion)
+	}
+	return value, key != datetimeRule.key
+}
+
 // calendarKeys fails unless one file can give each column its calendar. Without a version, Spark 3 refuses to read old days at all.
 func (s *Schema) calendarKeys() (keys map[string]string, err error) {
 	keys = map[string]string{}

@@ -1,13 +1,19 @@
 package iceberg_test
 
 import (
+	"crypto/tls"
 	"fmt"
+	"log/slog"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"testing"
 
+	"github.com/quarrystone/tamp/internal/iceberg"
+	"github.com/quarrystone/tamp/internal/iceberg/manifests"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/s3store"
 )
 
 const oneColumn = `{"type":"struct","fields":[{"id":1,"name":"at","type":"timestamptz"}]}`
@@ -17,6 +23,33 @@ func (r rig) stage(name string) (commit, uuid string) {
 	staged := r.metadataIn(r.wants(http.StatusOK, "", fmt.Sprintf(`{"name":%q,"stage-create":true,"schema":%s}`, name, oneColumn)))
 	return fmt.Sprintf(`{"requirements":[{"type":"assert-create"}],"updates":[{"action":"assign-uuid","uuid":%q},{"action":"set-location","location":%q}]}`,
 		staged["table-uuid"], staged["location"]), fmt.Sprint(staged["table-uuid"])
+}
+
+func TestACreationWhoseClosedTableWasDroppedHearsNoConflictWhileACopyCanCommit(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, &tampv1.Iceberg{})
+	commit, _ := r.stage("n")
+	// The catalog opens the store to fill its closed table. Just then a rival drops that table, and dies.
+	dropped := false
+	catalog := iceberg.New(iceberg.Config{
+		Addresses: r.Addresses(), Secured: true, Log: slog.New(slog.DiscardHandler),
+		TLS: func() *tls.Config { return r.web.Transport.(*http.Transport).TLSClientConfig.Clone() },
+		OpenStore: func(store *tampv1.Store) (manifests.Store, error) {
+			if closed, err := r.admin.GetTable(t.Context(), "n"); err == nil && !dropped {
+				r.check(r.admin.DropRestoringTable(t.Context(), closed))
+				dropped = true
+			}
+			return s3store.Open(store, s3store.WithKeys(r.Credentials.AccessKey, r.Credentials.SecretKey))
+		},
+	})
+	defer catalog.Close()
+	request, answer := httptest.NewRequestWithContext(t.Context(), http.MethodPost, tablesPath+"/n", strings.NewReader(commit)), httptest.NewRecorder()
+	request.Header.Set("Authorization", "Bearer "+r.token)
+	request.Header.Set("Content-Type", "application/json")
+	catalog.ServeHTTP(answer, request)
+	if copied, text := r.ask("/n", commit); !dropped || answer.Code != http.StatusOK || copied != http.StatusOK {
+		t.Errorf("the request heard %d %.300s, and its copy %d %.100s; the table was dropped: %t", answer.Code, answer.Body, copied, text, dropped)
+	}
 }
 
 func TestACreationThatHeardAConflictNeverCommits(t *testing.T) {

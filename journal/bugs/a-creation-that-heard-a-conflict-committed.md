@@ -10,4 +10,4 @@
 
 **Cost.** The loser of a race hears its answer only when the winner has finished.
 
-**Test.** `TestACreationThatHeardAConflictNeverCommits`.
+**Test.** `TestACreationWhoseClosedTableWasDroppedHearsNoConflictWhileACopyCanCommit` forces the order, and a race is `TestACreationThatHeardAConflictNeverCommits`.

@@ -163,6 +163,27 @@ def test_a_table_can_be_sorted_by_and_tied_to_them(lake: Lake) -> None:
     lake.check(rows.slice(count - 1))
 
 
+@pytest.mark.parametrize(
+    "older", [{"version": "2.4.8"}, {"version": "3.2.0", "legacyDateTime": ""}], ids=["2", "legacy"]
+)
+def test_a_paths_date_does_not_take_sparks_older_calendar(lake: Lake, older: dict[str, str]) -> None:
+    lake.create()
+    for k, day, notes in (1, DAY, older), (2, dt.date(2026, 1, 6), {"version": "3.5.1"}):
+        metadata = {f"org.apache.spark.{key}": value for key, value in notes.items()}
+        lake.put(f"day={day}/a.parquet", pa.table({"k": [k]}, metadata=metadata))
+    lake.take()
+    with lake.client.snapshot(lake.table, where=f"day = '{DAY}'") as snapshot:
+        assert snapshot.dataset().to_table().to_pylist() == [{"k": 1, "day": DAY}]
+
+
+def test_a_paths_date_keeps_the_calendar_that_another_files_own_days_need(lake: Lake) -> None:
+    lake.create()
+    metadata = {"org.apache.spark.version": "2.4.8"}
+    lake.put("day=2026-01-05/a.parquet", pa.table({"k": [1]}, metadata=metadata))
+    lake.put("day=2026-01-06/a.parquet", pa.table({"k": [2], "born": [DAY]}, metadata=metadata))
+    lake.take()
+
+
 def test_a_prefix_inside_a_partition_has_its_column_too(lake: Lake) -> None:
     lake.create()
     lake.put("shop=7/0.parquet")
