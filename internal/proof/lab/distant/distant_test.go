@@ -122,3 +122,25 @@ func TestOnlyKeysThatAreSpreadOutGetMoreRequests(t *testing.T) {
 		})
 	}
 }
+
+func TestANewClientWalksATreeOfFolders(t *testing.T) {
+	store, err := Start(Model{})
+	must(t, err)
+	defer store.Close()
+	open := func() *s3store.Store {
+		client, err := s3store.Open(store.Config(), s3store.WithKeys("writer", "unchecked"))
+		must(t, err)
+		t.Cleanup(client.Close)
+		return client
+	}
+	paths := []string{"t/a/1", "t/a/2", "t/b", "t/c/d/1"}
+	for _, path := range paths {
+		must(t, open().Put(t.Context(), path, bytes.NewReader([]byte("x")), 1))
+	}
+	var listed, children []string
+	must(t, open().Walk(t.Context(), "t/", func(e s3store.Entry) { listed = append(listed, e.Path) }))
+	must(t, open().WalkChildren(t.Context(), "t/", func(path string) { children = append(children, path) }))
+	if !slices.Equal(listed, paths) || !slices.Equal(children, []string{"t/a/", "t/b", "t/c/"}) {
+		t.Errorf("the objects are %q, and the folder has %q", listed, children)
+	}
+}

@@ -156,9 +156,7 @@ func (s *Store) list(c *call) error {
 		NextContinuationToken string `xml:",omitempty"`
 		EncodingType          string
 		Contents              []entry
-	}
-	if c.query.Has("delimiter") {
-		return errNotImplemented
+		CommonPrefixes        []struct{ Prefix string }
 	}
 	most, err := strconv.Atoi(c.query.Get("max-keys"))
 	if err != nil || most < 1 || most > pageKeys {
@@ -166,16 +164,28 @@ func (s *Store) list(c *call) error {
 	}
 	resumed, _ := url.QueryUnescape(c.query.Get("continuation-token")) // It is a key that an earlier page had.
 	prefix, after := c.query.Get("prefix"), max(c.query.Get("start-after"), resumed)
+	delimiter, last := c.query.Get("delimiter"), after
 	s.mu.RLock()
 	s.objects.Ascend(max(prefix, after+"\x00"), func(key string, o *object) bool {
-		switch {
-		case !strings.HasPrefix(key, prefix):
-			return false
-		case len(page.Contents) == most:
-			page.IsTruncated, page.NextContinuationToken = true, page.Contents[most-1].Key
-			return false
+		below, isUnder := strings.CutPrefix(key, prefix)
+		name, _, isFolder := strings.Cut(below, delimiter)
+		if isFolder = isFolder && delimiter != ""; isFolder {
+			key = prefix + name + delimiter
 		}
-		page.Contents = append(page.Contents, entry{url.QueryEscape(key), len(o.data), o.at.UTC().Truncate(time.Second)})
+		switch {
+		case !isUnder:
+			return false
+		case key == last:
+			return true
+		case len(page.Contents)+len(page.CommonPrefixes) == most:
+			page.IsTruncated, page.NextContinuationToken = true, url.QueryEscape(last)
+			return false
+		case isFolder:
+			page.CommonPrefixes = append(page.CommonPrefixes, struct{ Prefix string }{url.QueryEscape(key)})
+		default:
+			page.Contents = append(page.Contents, entry{url.QueryEscape(key), len(o.data), o.at.UTC().Truncate(time.Second)})
+		}
+		last = key
 		return true
 	})
 	s.mu.RUnlock()

@@ -103,6 +103,8 @@ var (
 )
 
 func (s *Store) serve(w http.ResponseWriter, r *http.Request) {
+	// Tamp's client sends Amazon's S3 fewer requests than it does a server that it does not know.
+	w.Header().Set("Server", "AmazonS3")
 	var refused *refusal
 	if err := s.answer(&call{ResponseWriter: w, Request: r, began: time.Now(), query: r.URL.Query()}); errors.As(err, &refused) {
 		w.WriteHeader(refused.status)
