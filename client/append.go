@@ -54,7 +54,7 @@ type Outcome int
 const (
 	// OutcomeCommitted means that the rows were added, except for any that were set aside.
 	OutcomeCommitted Outcome = iota + 1
-	// OutcomeDuplicate means that an earlier commit added these rows.
+	// OutcomeDuplicate means that an earlier commit added these rows, except for any that were set aside.
 	OutcomeDuplicate
 	// OutcomeSequenceUsed means that the producer has already passed this sequence or these offsets, and Tamp cannot
 	// tell whether with these rows. A writer that is replaying goes on.

@@ -102,7 +102,8 @@ func (f *appending) run(ctx context.Context, a *Append) {
 		}
 		f.packed.expect(1)
 	}
-	if a.Outcome != OutcomeCommitted && a.Outcome != OutcomeUnknown {
+	// A duplicate was of the commit without the runs that are set aside, so those are in no table either.
+	if a.Outcome != OutcomeCommitted && a.Outcome != OutcomeDuplicate && a.Outcome != OutcomeUnknown {
 		a.SetAside = nil
 	}
 	switch a.Outcome {

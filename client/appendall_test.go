@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/server/servertest"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -152,5 +154,83 @@ func TestAStuckAppendHoldsUpNoPackAndAnExpiredRunLeavesItsPackGood(t *testing.T)
 	}
 	if puts := store.puts.Load(); puts > tables/2 {
 		t.Errorf("%d tables took %d uploads", tables, puts)
+	}
+}
+
+// afterClosedRuns calls a function before it hands on a verdict that names closed runs.
+type afterClosedRuns struct {
+	grpc.ClientStream
+	call func()
+}
+
+func (s *afterClosedRuns) RecvMsg(m any) error {
+	err := s.ClientStream.RecvMsg(m)
+	if strings.Contains(fmt.Sprint(m), "CLOSURE_EXPIRED") {
+		s.call()
+	}
+	return err
+}
+
+func TestADuplicateStillReportsTheRunsThatWereSetAside(t *testing.T) {
+	t.Parallel()
+	ctx, node := timeout(t, time.Minute), servertest.Start(t, 1, 1, 1, &tampv1.Settings{LeaseMs: 3_600_000})[0]
+	c := clientOf(t, node)
+	hour := createRetained(ctx, c, &tampv1.TableSpec{Name: "t", Format: "f"})
+	flush := func(c *client.Client) ([]client.Append, error) {
+		appends := []client.Append{{Table: "t", Producer: "p", To: 100, Write: oneRowIn(3600, hour)}}
+		return appends, c.AppendAll(ctx, appends)
+	}
+	// A replica commits the same stretch between this one's two commits.
+	slower := ok(client.New(client.Config{Addresses: []string{node.Address}, DialOptions: []grpc.DialOption{grpc.WithChainStreamInterceptor(
+		func(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+			stream, err := open(ctx, desc, conn, method, options...)
+			return &afterClosedRuns{stream, func() { _, _ = flush(c) }}, err
+		})}}))
+	defer slower.Close()
+	appends, err := flush(slower)
+	if a := appends[0]; err == nil || a.Outcome != client.OutcomeDuplicate || len(a.SetAside) != 1 {
+		t.Errorf("the append is %v, with %d runs set aside and the error %v", a.Outcome, len(a.SetAside), err)
+	}
+}
+
+// holdingStore holds back the uploads that lack a word, until it is opened.
+type holdingStore struct {
+	word   string
+	opened chan struct{}
+}
+
+func (s *holdingStore) Put(ctx context.Context, _ string, body io.ReadSeeker, _ int64) error {
+	if !strings.Contains(string(ok(io.ReadAll(body))), s.word) {
+		select {
+		case <-s.opened:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+func TestASlowPackHoldsUpNoCommitOfAnother(t *testing.T) {
+	t.Parallel()
+	ctx, node := timeout(t, time.Minute), servertest.Start(t, 1, 1, 1, &tampv1.Settings{LeaseMs: 3_600_000})[0]
+	c, store := clientOf(t, node), &holdingStore{"small", make(chan struct{})}
+	var parts []client.FlushPart
+	for name, files := range map[string]int{"large": 20, "small": 1} {
+		ok(c.CreateTable(ctx, &tampv1.TableSpec{Name: name, Format: "f", Packs: tampv1.Packs_PACKS_ON}))
+		ingest := ok(c.BeginIngest(ctx, name))
+		runs, text := ok(oneRowIn(make([]int64, files)...)(ctx, ingest)), strings.Repeat(name, 1+files/20*40_000)
+		for i, run := range runs {
+			run.Files[0].Checksum, run.Files[0].Bytes = new(uint32(1)), uint64(len(text))
+			run.Files[0].Path = ok(ingest.KeepForPack(store, fmt.Sprint(i), strings.NewReader(text), int64(len(text))))
+		}
+		parts = append(parts, client.FlushPart{Ingest: ingest, Runs: runs, Producer: "p", To: 1})
+	}
+	go func() {
+		defer close(store.opened)
+		for stored := uint64(0); stored == 0 && ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+			stored, _ = c.Sequence(ctx, "small", "p")
+		}
+	}()
+	if err := c.Flush(ctx, parts); err != nil {
+		t.Error(err)
 	}
 }

@@ -207,40 +207,41 @@ func (c *Client) flushKept(ctx context.Context, parts []FlushPart) error {
 	for i := range parts {
 		left[i] = &parts[i]
 	}
-	for len(left) > 0 {
-		left = c.uploadAndFlush(ctx, left)
-	}
+	c.uploadAndFlush(ctx, left)
 	return flushError(parts)
 }
 
-// uploadAndFlush returns the parts whose packed files were refused.
-func (c *Client) uploadAndFlush(ctx context.Context, parts []*FlushPart) (refused []*FlushPart) {
-	uploads := map[*FlushPart]*keptUpload{}
-	var files []*packer.File
-	for _, p := range parts {
+// uploadAndFlush commits each part as soon as its own files are stored. It repeats those whose packed files were refused.
+func (c *Client) uploadAndFlush(ctx context.Context, parts []*FlushPart) {
+	uploads, files := make([]*keptUpload, len(parts)), make([][]*packer.File, len(parts))
+	for i, p := range parts {
 		if p.hasKept(c) {
-			uploads[p] = p.Ingest.planUpload(p.Runs, false)
-			files = append(files, uploads[p].files...)
+			uploads[i] = p.Ingest.planUpload(p.Runs, false)
+			files[i] = uploads[i].files
 		}
 	}
-	c.packing.packer.Upload(ctx, files)
-	var ready []FlushPart
-	for _, p := range parts {
-		if p.Version, p.Err = 0, nil; uploads[p] != nil {
-			p.Err = uploads[p].finish()
+	c.packing.packer.UploadSets(ctx, files, func(stored []int) {
+		var ready []FlushPart
+		for _, i := range stored {
+			if parts[i].Version, parts[i].Err = 0, nil; uploads[i] != nil {
+				parts[i].Err = uploads[i].finish()
+			}
+			if parts[i].Err == nil {
+				ready = append(ready, *parts[i])
+			}
 		}
-		if p.Err == nil {
-			ready = append(ready, *p)
+		_ = c.flushUploaded(ctx, ready) // Each part has its own error.
+		var refused []*FlushPart
+		for _, i := range stored {
+			if parts[i].Err == nil {
+				*parts[i], ready = ready[0], ready[1:]
+			}
+			if uploads[i] != nil && uploads[i].wasRefused() {
+				refused = append(refused, parts[i])
+			}
 		}
-	}
-	_ = c.flushUploaded(ctx, ready) // Each part has its own error.
-	for _, p := range parts {
-		if p.Err == nil {
-			*p, ready = ready[0], ready[1:]
+		if len(refused) > 0 {
+			c.uploadAndFlush(ctx, refused)
 		}
-		if u := uploads[p]; u != nil && u.wasRefused() {
-			refused = append(refused, p)
-		}
-	}
-	return refused
+	})
 }

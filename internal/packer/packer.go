@@ -79,20 +79,59 @@ type member struct {
 
 // Upload stores some files, in packs with each other and with those of concurrent calls. If ctx ends, only these files fail.
 func (p *Packer) Upload(ctx context.Context, files []*File) {
-	files = slices.SortedStableFunc(slices.Values(files), func(a, b *File) int { return cmp.Compare(a.Token.GetCounter(), b.Token.GetCounter()) })
-	members := p.enter(files)
-	for i, m := range members {
-		select {
-		case <-m.pack.done:
-		case <-ctx.Done():
-			if p.abandon(m) {
-				files[i].Err = context.Cause(ctx)
-				continue
+	p.UploadSets(ctx, [][]*File{files}, func([]int) {})
+}
+
+// UploadSets is Upload for the files of several commits. It calls stored with the indexes of some sets as soon as their
+// uploads have ended, so that none waits for a pack that has no file of its own. Those calls run at once, and it waits for them.
+func (p *Packer) UploadSets(ctx context.Context, sets [][]*File, stored func(indexes []int)) {
+	files := slices.Concat(sets...)
+	slices.SortStableFunc(files, func(a, b *File) int { return cmp.Compare(a.Token.GetCounter(), b.Token.GetCounter()) })
+	members := make(map[*File]*member, len(files))
+	for i, m := range p.enter(files) {
+		members[files[i]] = m
+	}
+	// The sets that lie wholly in one pack go on together, and any other by itself.
+	type fate struct {
+		pack *pack
+		set  int
+	}
+	together := map[fate][]int{}
+	for i, set := range sets {
+		var shared fate
+		if len(set) > 0 {
+			shared.pack = members[set[0]].pack
+		}
+		if slices.ContainsFunc(set, func(f *File) bool { return members[f].pack != shared.pack }) {
+			shared = fate{set: i + 1}
+		}
+		together[shared] = append(together[shared], i)
+	}
+	var waits sync.WaitGroup
+	for _, indexes := range together {
+		waits.Go(func() {
+			for _, i := range indexes {
+				for _, f := range sets[i] {
+					p.await(ctx, members[f], f)
+				}
 			}
+			stored(indexes)
+		})
+	}
+	waits.Wait()
+}
+
+func (p *Packer) await(ctx context.Context, m *member, f *File) {
+	select {
+	case <-m.pack.done:
+	case <-ctx.Done():
+		if p.abandon(m) {
+			f.Err = context.Cause(ctx)
+			return
 		}
-		if files[i].Err = m.pack.err; files[i].Err == nil {
-			files[i].Path = m.Path
-		}
+	}
+	if f.Err = m.pack.err; f.Err == nil {
+		f.Path = m.Path
 	}
 }
 

@@ -48,16 +48,6 @@ func (rd *Reader) MayCopyOut(t *Table, s *wire.RewriteStart) bool {
 	return t.MayStart(s) && !rd.observer.MayMerge(t, Cell{Partition: s.GetPartition(), Window: s.GetWindow()})
 }
 
-// OpenCopies returns how many of the table's open merges only copy files out of packs.
-func (t *Table) OpenCopies() (n int) {
-	for _, m := range t.merges {
-		if m.saved.GetRewrite() == wire.RewriteKind_REWRITE_KIND_UNPACK {
-			n++
-		}
-	}
-	return n
-}
-
 // HasPackedInput reports whether any of the job's files is in a pack.
 func (j *Job) HasPackedInput() bool {
 	for run := range runstore.Each(j.inputs) {

@@ -60,6 +60,16 @@ func (t *Table) RoomForRewrites() int {
 	return max(0, table.MaxOpenRewrites-len(t.merges))
 }
 
+// OpenRewrites returns how many of the table's open merges are rewrites.
+func (t *Table) OpenRewrites() (n int) {
+	for _, m := range t.merges {
+		if m.saved.GetRewrite() != wire.RewriteKind_REWRITE_KIND_NONE {
+			n++
+		}
+	}
+	return n
+}
+
 func (la *lookahead) needsOfRewrites(req *wire.StartRewrites) {
 	for _, s := range req.GetStarts() {
 		la.pager.Try(func() {

@@ -242,3 +242,23 @@ func TestWritersThatHaveWaitedDoNotFloodACellThatJobsHaveEmptied(t *testing.T) {
 		t.Errorf("the cell has %d runs", runs)
 	}
 }
+
+func TestAWriterThatFlushesSeldomAndNeverWaitsGetsItsShare(t *testing.T) {
+	for _, every := range []time.Duration{70 * time.Second, 5 * time.Minute} {
+		r := newRig(t, &tampv1.Policy{MaxBacklogRuns: 100}, "t")
+		for window := range int64(100) {
+			r.ingest("t", 1+window, ones(10)...)
+		}
+		var admitted []bool
+		for range 4 {
+			admitted = append(admitted, r.tryIngest(1, 0, 1))
+			r.SetTime(r.now + every/2)
+			r.merge(r.start())
+			r.SetTime(r.now + every/2)
+			r.SetTime(r.now + time.Second)
+		}
+		if slices.Contains(admitted[1:], false) {
+			t.Errorf("with a merge between its flushes, a writer that flushes every %v was admitted: %v", every, admitted)
+		}
+	}
+}

@@ -226,7 +226,7 @@ func (d *Dispatcher) SetTime(now time.Duration) {
 	d.wakeRetries()
 	d.giveUpOnRoom()
 	d.forgetWorkers()
-	d.watched.forgetWriters(now)
+	d.forgetWriters(now)
 }
 
 func (d *Dispatcher) followAge() {

@@ -136,7 +136,7 @@ func (d *Dispatcher) nextOf(t *table, barred jobKind) (choice, bool) {
 	w := d.dueJob(t, barred)
 	if w == nil || (w.rank != 0 && t.grants%4 != 3) {
 		c, ok := d.nextInCells(t, barred&hasCutKeys == 0)
-		if w == nil || (ok && (c.bytes() < w.rank || t.mayOpenMergeBefore(w))) {
+		if w == nil || (ok && (c.bytes() < w.rank || t.hasRoomForMerges())) {
 			c.table = t
 			return c, ok
 		}
@@ -144,10 +144,10 @@ func (d *Dispatcher) nextOf(t *table, barred jobKind) (choice, bool) {
 	return choice{table: t, job: w, since: w.since}, true
 }
 
-// mayOpenMergeBefore reports whether a new job may go before a smaller one that waits. Copies out of packs are many and
-// tiny, and make no cell shallower, so they do not count.
-func (t *table) mayOpenMergeBefore(w *waitingJob) bool {
-	return t.OpenMerges() < maxOpenMerges || w.RewriteKind() == wire.RewriteKind_REWRITE_KIND_UNPACK && t.OpenMerges()-t.OpenCopies() < maxOpenMerges
+// hasRoomForMerges reports whether a new job may go before a smaller one that waits. Rewrites do not count: a chore
+// keeps hundreds of them open, and they make no cell shallower.
+func (t *table) hasRoomForMerges() bool {
+	return t.OpenMerges() < maxOpenMerges || t.OpenMerges()-t.OpenRewrites() < maxOpenMerges
 }
 
 // Plan returns a grant for a claim, or nil. Its inputs count as reserved until Settle.

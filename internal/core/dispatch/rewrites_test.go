@@ -214,3 +214,53 @@ func TestADeletionEndsThoughItsCutsLeaveSmallFiles(t *testing.T) {
 		t.Errorf("%d files have become %d", files, left)
 	}
 }
+
+func appendOnlyEngine(t *testing.T) *engine {
+	r := newRig(t, nil)
+	spec := &tampv1.TableSpec{Name: "t", Format: "f", MergeRule: tampv1.MergeRule_MERGE_RULE_APPEND_ONLY}
+	r.apply(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: spec}}})
+	return deletingEngine(newEngine(r))
+}
+
+func TestTheRewritesOfOldCellsLeaveALiveCellItsMerges(t *testing.T) {
+	e := appendOnlyEngine(t)
+	for window := range int64(100) {
+		e.ingest("t", 1+window, 1)
+	}
+	e.apply(&wire.Command{Op: &wire.Command_DeleteRows{DeleteRows: &wire.DeleteRows{
+		Table: uint64(e.table().ID()), Deletion: &tampv1.Deletion{Request: 1, Cells: &tampv1.Cells{}},
+		Filter: &tampv1.RowFilter{Keys: []*tampv1.KeyRange{{MaxKey: keyOf(1)}}},
+	}}})
+	e.chore()
+	e.ingest("t", 0, ones(10)...)
+	if first, second := len(inputs(e.start())), len(inputs(e.start())); e.table().OpenMerges() != 100 || first != 10 && second != 10 {
+		t.Errorf("beside %d rewrites, the first jobs have %d and %d inputs", e.table().OpenMerges(), first, second)
+	}
+}
+
+func TestSteadyDeletionsLetABacklogMerge(t *testing.T) {
+	e, key := appendOnlyEngine(t), 1000
+	write := func(runs int) {
+		for range runs {
+			key++
+			e.put([]int{0, key}, false)
+		}
+	}
+	write(200)
+	// The worker does 30 jobs for each deletion, and 8 runs come meanwhile.
+	for lap := range 20 {
+		e.deleteKeys(1+lap, 1+lap)
+		for job := range 30 {
+			if e.chore(); job%4 == 0 {
+				write(1)
+			}
+			if next := e.start(); next != nil {
+				e.finish(next)
+			}
+		}
+	}
+	if open := e.table().Info().OpenDeletions; e.runs() > 40 || open > 2 {
+		t.Errorf("the cell has %d runs, and %d deletions are open", e.runs(), open)
+	}
+	e.mustFinishDeletionsIn(3)
+}

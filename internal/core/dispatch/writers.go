@@ -20,7 +20,8 @@ import (
 const (
 	// Further writers of one table count as a single one. Further leases of the shard are not followed.
 	maxWriters, maxFollowedLeases = 4096, 1 << 16
-	// A writer that has not asked for this long is forgotten, and so is a table that has not needed watching.
+	// A writer that has not asked for this long, or for twice its last pause, is taken to have left. A table that is no longer behind
+	// is forgotten this long after it last needed watching.
 	writerMemory = time.Minute
 	leaseMemory  = 10 * time.Minute
 	// A tie's runs halve with each commit that misses its cell. Below this many, the tie ends.
@@ -49,7 +50,9 @@ type watchedTable struct {
 	name, lastReason string
 
 	neededAt time.Duration
-	writers  map[uint64]*writer
+	// Those that have left keep their turns while there is room, or one that flushes seldom would be refused each time as a newcomer.
+	writers map[uint64]*writer
+	left    int
 	// A program that commits once and ends, as "tamp put" does, has no last commits. So a writer starts with the
 	// tie of the first commits of other writers. lastNewcomer made the latest of those.
 	newcomers    tie
@@ -67,9 +70,10 @@ type tie struct {
 type writer struct {
 	id uint64
 	tie
-	hasCommitted bool
-	producer     string // Of its last commit.
-	seenAt       time.Duration
+	hasCommitted  bool
+	producer      string // Of its last commit.
+	seenAt, pause time.Duration
+	hasLeft       bool
 	// It counts as waiting until then.
 	waitsUntil time.Duration
 	// Its turn in a cell. It has one at most, so a writer with many ingests waiting goes no faster than one with few.
@@ -97,11 +101,22 @@ func (w *watchedTable) writerOf(cmd *wire.Command, now time.Duration) *writer {
 	}
 	by := w.writers[id]
 	if by == nil {
-		by = &writer{id: id, tie: w.newcomers, owes: w.repaid + 1}
+		by = &writer{id: id, tie: w.newcomers, owes: w.repaid + 1, seenAt: now}
 		w.writers[id] = by
 	}
-	by.seenAt = now
+	w.see(by, now)
 	return by
+}
+
+// see is for a writer that is among the table's.
+func (w *watchedTable) see(by *writer, now time.Duration) {
+	if by.hasLeft {
+		w.left--
+	}
+	if now-by.seenAt >= time.Second {
+		by.pause = now - by.seenAt
+	}
+	by.seenAt, by.hasLeft = now, false
 }
 
 // admitWriter returns the refusal of a begin that must wait for its table's merges, or nil.
@@ -160,7 +175,7 @@ func (c *deepCell) explain() string {
 // So a live writer that adds one run at a time goes on, while the backfill that made the backlog waits for it to shrink.
 func (d *Dispatcher) repay(t *table, runs int) {
 	if w := d.watched.tables[t.ID()]; w != nil {
-		w.repaid += float64(runs) / float64(2*max(1, len(w.writers)))
+		w.repaid += float64(runs) / float64(2*max(1, len(w.writers)-w.left))
 	}
 }
 
@@ -199,12 +214,15 @@ func (d *Dispatcher) Committed(packed string) (slowed bool) {
 			w.lastNewcomer, by.tie = by, tie{}
 		}
 		by.follow(deepest)
-		by.hasCommitted, by.seenAt, by.owes = true, d.now, by.owes+float64(runs-1)
+		by.hasCommitted, by.owes = true, by.owes+float64(runs-1)
 		if by.producer != result.Producer {
 			by.producer = strings.Clone(result.Producer)
 		}
 		if w.writers[by.id] == nil && len(w.writers) < maxWriters {
-			w.writers[by.id] = by // Its upload took longer than writers are remembered.
+			w.writers[by.id], by.hasLeft = by, false // Its upload took longer than writers are remembered.
+		}
+		if w.writers[by.id] == by {
+			w.see(by, d.now)
 		}
 	}
 	return deepest.cell.isWorthACall()
@@ -236,14 +254,27 @@ func (t *tie) follow(last tie) {
 }
 
 // forgetWriters runs once a second.
-func (w *watchedTables) forgetWriters(now time.Duration) {
+func (d *Dispatcher) forgetWriters(now time.Duration) {
+	w := &d.watched
 	if now-w.sweptAt < time.Second {
 		return
 	}
 	w.sweptAt = now
-	maps.DeleteFunc(w.tables, func(_ catalog.TableID, t *watchedTable) bool {
-		maps.DeleteFunc(t.writers, func(_ uint64, by *writer) bool { return now-by.seenAt >= writerMemory })
-		return now-t.neededAt >= writerMemory
+	maps.DeleteFunc(w.tables, func(id catalog.TableID, watched *watchedTable) bool {
+		watched.noteLeavers(now)
+		t := d.tables[id]
+		return now-watched.neededAt >= writerMemory && (t == nil || t.deepCells.Len() == 0 && !d.HoldsBack(t.Table))
 	})
 	maps.DeleteFunc(w.leases, func(_ uint64, l followedLease) bool { return now-l.at >= leaseMemory || w.tables[l.table] == nil })
+}
+
+func (w *watchedTable) noteLeavers(now time.Duration) {
+	crowded := len(w.writers) > maxWriters/2
+	w.left = 0
+	maps.DeleteFunc(w.writers, func(_ uint64, by *writer) bool {
+		if by.hasLeft = now-by.seenAt >= max(writerMemory, 2*by.pause); by.hasLeft && !crowded {
+			w.left++
+		}
+		return by.hasLeft && crowded
+	})
 }

@@ -21,6 +21,7 @@ func (im *Image) ImportedRuns() uint64       { return im.state.ImportedRuns }
 func (im *Image) Incarnation() uint32        { return im.state.Incarnation }
 func (im *Image) Joining() *tampv1.Joining   { return im.state.Joining }
 func (im *Image) Kept() *KeptFiles           { return &im.state.Kept }
+func (im *Image) QuarantinedCount() int64    { return im.state.QuarantinedCount }
 func (im *Image) Root() string               { return im.state.Root }
 func (im *Image) RunList() *runstore.List    { return &im.state.RunList }
 func (im *Image) Spec() *tampv1.TableSpec    { return im.state.Spec }

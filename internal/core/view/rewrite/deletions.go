@@ -143,7 +143,7 @@ type deletionPlanner struct {
 	starts    []*wire.RewriteStart
 	cell      runstore.Cell
 	deletions []*wire.SavedDeletion
-	// Those of a newest-wins cell, as far as one step could start merges of them.
+	// Those of a newest-wins cell, as far as one step could start merges of them. In an append-only cell, the latest neighbours.
 	runs []plannedRun
 }
 
@@ -159,14 +159,41 @@ func (p *deletionPlanner) see(run *runstore.Run) {
 		seen.wanted = seen.wanted || slices.ContainsFunc(p.deletions, func(d *wire.SavedDeletion) bool { return p.MayHaveRows(d, run.Place, f) })
 	}
 	switch n := len(p.runs); {
-	case !p.NewestWins() && seen.wanted:
-		p.start(wire.RewriteKind_REWRITE_KIND_DELETE, []plannedRun{seen})
 	case !p.NewestWins():
+		p.seeAppendOnly(run, seen)
 	case n < maxRewriteRuns*table.MaxOpenRewrites:
 		p.runs = append(p.runs, seen)
 	default:
 		p.runs[n-1].wanted = p.runs[n-1].wanted || seen.wanted
 	}
+}
+
+// seeAppendOnly gathers neighbouring small runs that are all wanted. Each could be rewritten by itself, but while a backlog's
+// runs are held for that, none can merge. If the next deletion came before the last had ended, none ever would.
+func (p *deletionPlanner) seeAppendOnly(run *runstore.Run, seen plannedRun) {
+	policy := p.Spec().GetPolicy()
+	// A run in quarantine would keep a merge from starting, and so its neighbours from their rewrites.
+	mayMerge := seen.wanted && run.Bytes <= policy.GetTargetFileBytes()/maxRewriteRuns && !policy.GetOwnPlanner() && p.QuarantinedCount() == 0
+	if n := len(p.runs); n == maxRewriteRuns || n > 0 && (!mayMerge || p.Fenced(runstore.Span{Cell: p.cell, First: p.runs[n-1].position, Last: seen.position})) {
+		p.endNeighbours()
+	}
+	if mayMerge {
+		p.runs = append(p.runs, seen)
+	} else if seen.wanted {
+		p.start(wire.RewriteKind_REWRITE_KIND_DELETE, []plannedRun{seen})
+	}
+}
+
+// endNeighbours merges the gathered runs first, if they are enough for a merge of the usual kind.
+func (p *deletionPlanner) endNeighbours() {
+	if len(p.runs) >= int(min(p.Spec().GetPolicy().GetFanIn(), maxRewriteRuns)) && fittingRuns(p.runs) == len(p.runs) {
+		p.start(wire.RewriteKind_REWRITE_KIND_NONE, p.runs)
+	} else {
+		for i := range p.runs {
+			p.start(wire.RewriteKind_REWRITE_KIND_DELETE, p.runs[i:i+1])
+		}
+	}
+	p.runs = p.runs[:0]
 }
 
 func (p *deletionPlanner) start(kind wire.RewriteKind, runs []plannedRun) {
@@ -177,9 +204,13 @@ func (p *deletionPlanner) start(kind wire.RewriteKind, runs []plannedRun) {
 	p.starts = append(p.starts, s)
 }
 
-// endCell plans for a newest-wins cell. The rewrite takes its runs up to the highest fence that it can. If later runs are wanted
+// endCell plans what is left of a cell. In a newest-wins one, the rewrite takes its runs up to the highest fence that it can. If later runs are wanted
 // too, plain merges make those fewer meanwhile.
 func (p *deletionPlanner) endCell() {
+	if !p.NewestWins() {
+		p.endNeighbours()
+		return
+	}
 	anyWanted := func(runs []plannedRun) bool {
 		return slices.ContainsFunc(runs, func(r plannedRun) bool { return r.wanted })
 	}
