@@ -46,3 +46,14 @@ class RefusedError(Error):
 
     def __str__(self) -> str:
         return self.reason
+
+
+class LateRowsError(RefusedError):
+    """Some rows' windows have expired, or have been downsampled in a newest-wins table, so nothing was added.
+
+    cutoff is the first window that the table still takes. Leave out the rows of earlier ones, and append the rest.
+    """
+
+    def __init__(self, code: str, reason: str, cutoff: int = 0) -> None:
+        super().__init__(code, reason)
+        self.cutoff = cutoff

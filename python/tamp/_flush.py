@@ -3,6 +3,7 @@
 import contextlib
 import threading
 import time
+import warnings
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import KW_ONLY, dataclass, replace
 from typing import TypeVar
@@ -17,6 +18,7 @@ from ._errors import (
     BadDataError,
     ConflictError,
     Error,
+    LateRowsError,
     NoVerdictError,
     RefusedError,
     SequenceUsedError,
@@ -37,6 +39,7 @@ _MAX_RACES = 100
 # A larger flush takes several rounds, so that no request nears the node's limit on size.
 _APPENDS_PER_ROUND = 1000
 _RELEASE_TIMEOUT = 2.0
+_LATE = ("CLOSURE_EXPIRED", "CLOSURE_DOWNSAMPLED")
 
 _Item = TypeVar("_Item")
 _Result = TypeVar("_Result")
@@ -74,9 +77,13 @@ class Append:
 
 @dataclass(frozen=True)
 class Appended:
-    """version is the first that has the rows. It is None for a duplicate: these rows were added before."""
+    """version is the first that has the rows. It is None for a duplicate: these rows were added before.
+
+    An append with offsets leaves out the rows whose windows have expired, and expired_rows counts those.
+    """
 
     version: int | None
+    expired_rows: int = 0
 
     @property
     def duplicate(self) -> bool:
@@ -110,6 +117,8 @@ class _Part:
     races: int = 0
     # The table did not take its packed files, so each must be an object of its own.
     packs_refused: bool = False
+    # The rows that its present lease's commit leaves out.
+    expired_rows: int = 0
 
 
 def flush(nodes: Nodes, write: Writer, pack: Packer, appends: Iterable[Append]) -> list[Appended | Error]:
@@ -132,6 +141,10 @@ def flush(nodes: Nodes, write: Writer, pack: Packer, appends: Iterable[Append]) 
                 for part, _ in leased:
                     _doubt_a_misfit(nodes, part)
         time.sleep(pause)
+    for part in parts:
+        if isinstance(part.outcome, Appended) and part.expired_rows:
+            where = f"{part.append._describe()} in table {part.append.table!r}"
+            warnings.warn(f"{where} left out {part.expired_rows} rows whose windows have expired", stacklevel=3)
     return [part.outcome for part in parts if part.outcome]
 
 
@@ -234,6 +247,7 @@ def _upload(
 ) -> list[tuple[_Part, Grant, list[Message]]]:
     def upload(pair: tuple[_Part, Grant]) -> tuple[_Part, Grant, list[Message]]:
         part, lease = pair
+        part.expired_rows = 0
         runs, lease.may_pack = [], not part.packs_refused and not part.append._replaces
         try:
             runs = write(lease, part.append)
@@ -293,7 +307,11 @@ def _commit(nodes: Nodes, written: Sequence[tuple[_Part, Grant, list[Message]]],
         | ({"declare": [lease.declaration]} if lease.declaration else {})
         for p, lease, runs in written
     ]
-    for (part, lease, _), answer in zip(written, batch(nodes, "commit", requests), strict=True):
+    shortened = []
+    for (part, lease, runs), answer in zip(written, batch(nodes, "commit", requests), strict=True):
+        if (rest := _without_expired(part, runs, answer)) is not None:
+            shortened.append((part, lease, rest))
+            continue
         if lease.declaration and part.races < _MAX_RACES:
             part.races += 1
         part.outcome = _outcome(part, answer)
@@ -301,6 +319,21 @@ def _commit(nodes: Nodes, written: Sequence[tuple[_Part, Grant, list[Message]]],
             continue
         if not isinstance(part.outcome, RefusedError | ConflictError | WrongOffsetError):
             held.discard(lease)
+    # An invalid result leaves its lease open. The cutoff may move again, but each turn has fewer runs.
+    _commit(nodes, shortened, held)
+
+
+def _without_expired(part: _Part, runs: list[Message], answer: Message | Error) -> list[Message] | None:
+    """Returns the runs to commit in place of some that had expired rows, or None.
+
+    A writer cannot take a record out of its log, so one such row would otherwise stop its table for good.
+    """
+    closed = [] if isinstance(answer, Error) else answer["verdict"].get("closed_runs", [])
+    if not part.append.offsets or part.append._replaces or {c["closure"] for c in closed} != {"CLOSURE_EXPIRED"}:
+        return None
+    expired = {c["index"] for c in closed}
+    part.expired_rows += sum(int(file["rows"]) for i in expired for file in runs[i]["files"])
+    return [run for i, run in enumerate(runs) if i not in expired]
 
 
 def _outcome(part: _Part, answer: Message | Error) -> Appended | Error | None:
@@ -310,9 +343,9 @@ def _outcome(part: _Part, answer: Message | Error) -> Appended | Error | None:
     verdict = answer["verdict"]
     match verdict["kind"].removeprefix("VERDICT_KIND_"):
         case "COMMITTED" | "ALREADY_COMMITTED":
-            return Appended(int(verdict["version"]))
+            return Appended(int(verdict["version"]), part.expired_rows)
         case "DUPLICATE":
-            return Appended(None)
+            return Appended(None, part.expired_rows)
         case "SEQUENCE_USED":
             return SequenceUsedError(f"{part.append._describe()}: {verdict['reason']}")
         case "LATE" if part.leases - part.races < _MAX_LEASES:
@@ -328,6 +361,9 @@ def _outcome(part: _Part, answer: Message | Error) -> Appended | Error | None:
         case "INVALID" if verdict.get("packs_refused") and not part.packs_refused:
             part.packs_refused = True
             return None  # That result can never commit, so another cannot double the rows.
+        case "INVALID" if (closed := verdict.get("closed_runs")) and all(c["closure"] in _LATE for c in closed):
+            cutoff = max(int(c["cutoff"]) for c in closed)
+            return LateRowsError("INVALID", f"nothing was added: {verdict['reason']}", cutoff)
         case "INVALID":
             return RefusedError("INVALID", f"nothing was added: {verdict['reason']}")
         case _:

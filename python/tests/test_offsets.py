@@ -1,3 +1,4 @@
+import time
 from typing import Any
 
 import pyarrow as pa
@@ -60,3 +61,21 @@ def test_a_restored_table_has_its_writer_read_again(client: tamp.Client, table: 
     assert not refused.value.read_again
     client.append(copy, ROWS, producer="log", offsets=(100, 600), read_from=100)
     assert count(client, copy) == 4
+
+
+@pytest.mark.parametrize("packs", [False, True])
+def test_an_expired_row_stops_no_writer_of_a_log(client: tamp.Client, table: str, command: Any, packs: bool) -> None:
+    client.create_table(table, ROWS.schema, sort_by=["k"], packs=packs)
+    command("table", "retain", table, "7d", "--window-length=1h", "--yes")
+    hour = int(time.time()) // 3600 * 3600
+    windows = pa.array([hour, hour - 30 * 86400])
+    with pytest.raises(tamp.LateRowsError, match="expired") as late:
+        client.append(table, ROWS, window=windows)
+    assert hour - 8 * 86400 < late.value.cutoff < hour - 6 * 86400
+    with pytest.warns(UserWarning, match="left out 1 rows"):
+        assert client.append(table, ROWS, window=windows, producer="log", offsets=(0, 2)).expired_rows == 1
+    with pytest.warns(UserWarning, match="left out 2 rows"):
+        client.append(table, ROWS, window=hour - 30 * 86400, producer="log", offsets=(2, 4))
+    with pytest.raises(tamp.RefusedError):
+        client.append(table, ROWS, window=pa.array([hour * 1000, 3600]), producer="log", offsets=(4, 6))
+    assert (client.sequence(table, "log"), count(client, table)) == (4, 1)

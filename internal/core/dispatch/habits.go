@@ -15,6 +15,8 @@ const keptHabits = 1 << 16
 type habit struct {
 	pauses
 	overwrites
+	// The run whose small files no worker had room to join, or 0. See movesInstead.
+	untidy catalog.Position
 }
 
 // habits are by the hashes of their cells. Two cells with one hash would only merge sooner or later than they should.
@@ -24,8 +26,10 @@ type habits struct {
 	lastQuietMs int64
 }
 
-func (d *Dispatcher) habitOf(t *table, c *cell) *habit {
-	hs, key := &d.habits, runstore.HashCell(uint64(t.ID()), c.Cell)
+func (d *Dispatcher) habitOf(t *table, c *cell) *habit { return d.habits.of(t.ID(), c.Cell) }
+
+func (hs *habits) of(table catalog.TableID, cell catalog.Cell) *habit {
+	key := runstore.HashCell(uint64(table), cell)
 	h := hs.newer[key]
 	if h != nil {
 		return h

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	coretable "github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -120,8 +121,28 @@ func (d *Dispatcher) ifItDivides(j *catalog.Job, n *wire.Narrow) *wire.Narrow {
 	}
 	p.partBytes = n.GetPartBytes()
 	islands := j.Merge().Islands(j.Inputs())
-	if parts := p.round(islands); len(parts) == 0 || p.inPlace || isOnePack(parts, islands) {
+	if parts := p.round(islands); len(parts) == 0 && !d.movesInstead(j, &p, islands) || p.inPlace || isOnePack(parts, islands) {
 		return nil
 	}
 	return n
+}
+
+// movesInstead is for a job that would have no parts if those were smaller. It reports whether the job only joins files
+// that are in order already, so that its merge can end by moving them into one run, unread.
+//
+// Setting one file apart would not do: that is rewritten alone, which succeeds, and the same job is then planned again.
+func (d *Dispatcher) movesInstead(j *catalog.Job, p *partPlanner, islands []coretable.Island) bool {
+	if p.rewrites || p.purge || j.Trouble.GetQuarantined() || j.LeaseRanOut() || len(islands) == 0 || len(islands) == 1 && len(islands[0].Files) == 1 {
+		return false
+	}
+	if len(j.Positions()) == 1 {
+		d.habits.of(j.Table.ID(), j.Inputs()[0].Cell).untidy = j.Positions()[0]
+	}
+	return true
+}
+
+// staysUntidy reports whether joining a run's small files has already proved too large a job.
+func (p *picker) staysUntidy(run *catalog.Run) bool {
+	h := p.habits.find(p.table.ID(), run.Cell)
+	return h != nil && h.untidy == run.Position
 }

@@ -270,7 +270,7 @@ func (p *picker) settle(quiet bool) []seenRun {
 			forced = false
 		}
 		r := p.see(run)
-		if toTidy == nil && !r.held && !r.barred && fragmented(t.Table, &r) && !p.awaitsDeletion(run) && p.hasParts([]seenRun{r}) {
+		if toTidy == nil && !r.held && !r.barred && fragmented(t.Table, &r) && !p.staysUntidy(run) && !p.awaitsDeletion(run) && p.hasParts([]seenRun{r}) {
 			toTidy = []seenRun{r}
 		}
 		switch {
