@@ -53,6 +53,8 @@ type RestoreReport struct {
 	Producers []*tampv1.Sequence
 	// Undone has the deletions to repeat on the copy, or is nil. It comes with ErrUnfinished too.
 	Undone *tampv1.UndoneDeletions
+	// PausedDeletions counts those that were open then, and wait in the copy to be resumed or cancelled. They are not to be repeated.
+	PausedDeletions int
 }
 
 // Restore makes a new table with the rows that one had in the past. It copies the objects inside the store, and needs an
@@ -76,7 +78,8 @@ func (c Cluster) Restore(ctx context.Context, o RestoreOptions) (RestoreReport, 
 	}
 	var undone *tampv1.UndoneDeletions
 	if err == nil {
-		undone, err = askDeletions(r.conn).undoneBy(ctx, image)
+		r.planCarrying(image)
+		undone, err = r.undoneBy(ctx, image)
 	}
 	if undone != nil && r.table == nil && !o.UndoDeletions {
 		err = markf(ErrUndoesDeletions, "the copy may have the rows of these deletions:\n%s", strings.TrimSuffix(words.Undone(undone), "\n"))
@@ -91,12 +94,12 @@ func (c Cluster) Restore(ctx context.Context, o RestoreOptions) (RestoreReport, 
 		return RestoreReport{}, err
 	}
 	// The copy takes no deletion until now, so whoever made one in its source meanwhile could not repeat it there.
-	if later, err := askDeletions(r.conn).undoneBy(ctx, image); err != nil {
+	if later, err := r.undoneBy(ctx, image); err != nil {
 		return RestoreReport{Undone: undone}, marked{ErrUnfinished, err}
 	} else if later != nil {
 		undone = later
 	}
-	return RestoreReport{Name: r.name, Source: r.source(), Was: image.Info(), Producers: producersOf(image), Undone: undone}, nil
+	return RestoreReport{Name: r.name, Source: r.source(), Was: image.Info(), Producers: producersOf(image), Undone: undone, PausedDeletions: len(r.carried)}, nil
 }
 
 // CancelRestore gives up the unfinished restore that has these options. It drops what that has made, and lets the backup expire.
@@ -120,6 +123,9 @@ type tableRestore struct {
 	// name and table are the new table's. table is nil until that exists.
 	name  string
 	table *tampv1.Table
+	// past names the state that is copied, and carried has those of its open deletions that the copy gets too.
+	past    *tampv1.PastTable
+	carried []*wire.SavedDeletion
 	// The path of a copy that does not match its checksum, if any.
 	damaged atomic.Pointer[string]
 }
@@ -196,9 +202,10 @@ func (r *tableRestore) load(ctx context.Context, table string) (*table.Image, er
 
 func (r *tableRestore) run(ctx context.Context, image *table.Image) error {
 	producer := fmt.Sprintf("%s%s %d", restorerPrefix, r.source(), image.ID())
-	batches, split := batchesOf(image, r.conn.Node.GetSettings().GetRoot())
-	if split {
-		producer += " split" // Its sequences are not those of a restore that keeps every run whole.
+	batches, split := batchesOf(image, r.conn.Node.GetSettings().GetRoot(), r.carried)
+	if split != (len(r.carried) > 0) {
+		// Its sequences are not those of a restore that keeps every run whole, or that carries no deletion. No other ending is allowed.
+		producer += " split"
 	}
 	var committed uint64
 	if r.table != nil {
@@ -211,7 +218,7 @@ func (r *tableRestore) run(ctx context.Context, image *table.Image) error {
 		switch restoring := r.table.Spec.Restoring; {
 		case restoring == "" && committed == uint64(len(batches)):
 			// An earlier run has ended, or was killed just before this.
-			return cmp.Or(r.release(ctx), r.checkUnchanged(ctx, batches))
+			return cmp.Or(r.release(ctx), r.checkUnchanged(ctx, image))
 		case restoring != producer:
 			return r.nameTaken()
 		}
@@ -256,8 +263,9 @@ func (r *tableRestore) nameTaken() error {
 }
 
 // checkUnchanged requires a table that was restored before to be as its restore left it, since the report would otherwise be false.
-func (r *tableRestore) checkUnchanged(ctx context.Context, batches [][]*tampv1.Run) error {
-	left := slices.Concat(batches...)
+func (r *tableRestore) checkUnchanged(ctx context.Context, image *table.Image) error {
+	listed, _ := batchesOf(image, r.conn.Node.GetSettings().GetRoot(), nil)
+	left := runsOf(listed)
 	sameCopy := func(a, b *tampv1.File) bool {
 		a = proto.CloneOf(a)
 		a.Path = b.Path

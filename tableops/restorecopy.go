@@ -7,7 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
+	"sort"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
@@ -16,6 +16,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/core/view/listing"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 	"github.com/quarrystone/tamp/worker"
@@ -33,26 +34,48 @@ const (
 	restoreRunMetadata = rules.MaxCommandBytes * 3 / 4
 )
 
-// batchesOf cuts the table's runs into commits, in order, and reports whether it split any run. A table with no runs has one batch, which records the restore.
-func batchesOf(image *table.Image, root string) (batches [][]*tampv1.Run, split bool) {
-	batches = [][]*tampv1.Run{nil}
-	var files, metadata int
-	var bytes uint64
+// A restoreBatch is one commit.
+type restoreBatch struct {
+	runs []*tampv1.Run
+	// after is a deletion that covers the earlier batches, and neither this nor any later one. It may be nil.
+	after *wire.SavedDeletion
+}
+
+func runsOf(batches []restoreBatch) (runs []*tampv1.Run) {
+	for _, b := range batches {
+		runs = append(runs, b.runs...)
+	}
+	return runs
+}
+
+// batchesOf cuts the table's runs into commits, in order, and reports whether it split any run. The runs that each deletion covers
+// come before those that it does not. A table with no runs has one batch, which records the restore.
+func batchesOf(image *table.Image, root string, deletions []*wire.SavedDeletion) (batches []restoreBatch, split bool) {
+	between := make([][]*tampv1.Run, len(deletions)+1)
 	listing.Runs(image, &tampv1.ListFilesRequest{}, func(whole *tampv1.Run) bool {
 		pieces := piecesOf(proto.CloneOf(whole), root)
 		split = split || len(pieces) > 1
-		for _, run := range pieces {
+		i := sort.Search(len(deletions), func(i int) bool { return whole.Position <= uint64(table.FenceOf(deletions[i])) })
+		between[i] = append(between[i], pieces...)
+		return true
+	})
+	for i, runs := range between {
+		if batches = append(batches, restoreBatch{}); i > 0 {
+			batches[len(batches)-1].after = deletions[i-1]
+		}
+		var files, metadata int
+		var bytes uint64
+		for _, run := range runs {
 			if files > 0 && (files+len(run.Files) > restoreBatchFiles || metadata+run.SizeVT() > restoreBatchMetadata || bytes > restoreBatchBytes) {
-				batches, files, metadata, bytes = append(batches, nil), 0, 0, 0
+				batches, files, metadata, bytes = append(batches, restoreBatch{}), 0, 0, 0
 			}
 			files, metadata = files+len(run.Files), metadata+run.SizeVT()
 			for _, f := range run.Files {
 				bytes += f.Bytes
 			}
-			batches[len(batches)-1] = append(batches[len(batches)-1], run)
+			batches[len(batches)-1].runs = append(batches[len(batches)-1].runs, run)
 		}
-		return true
-	})
+	}
 	return batches, split
 }
 
@@ -71,20 +94,23 @@ func piecesOf(run *tampv1.Run, root string) (pieces []*tampv1.Run) {
 	return append(pieces, run)
 }
 
-func (r *tableRestore) fill(ctx context.Context, producer string, batches [][]*tampv1.Run, committed uint64) error {
+func (r *tableRestore) fill(ctx context.Context, producer string, batches []restoreBatch, committed uint64) error {
 	store, err := r.conn.openStore()
 	if err != nil {
 		return err
 	}
 	defer store.Close()
 	left := 0
-	for _, run := range slices.Concat(batches[committed:]...) {
+	for _, run := range runsOf(batches[committed:]) {
 		left += len(run.Files)
 	}
 	done := r.progress.counter(StepCopy, left)
 	for sequence := committed + 1; sequence <= uint64(len(batches)); sequence++ {
+		if err := r.carry(ctx, batches[sequence-1].after); err != nil {
+			return err
+		}
 		for try := 1; ; try++ {
-			err := r.copyBatch(ctx, store, producer, sequence, batches[sequence-1], done)
+			err := r.copyBatch(ctx, store, producer, sequence, batches[sequence-1].runs, done)
 			// The producer is this restore's own, so a sequence always has the same rows.
 			if err == nil || client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_DUPLICATE) || client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_SEQUENCE_USED) {
 				break

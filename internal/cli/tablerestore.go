@@ -67,6 +67,10 @@ func (c *tableRestoreCmd) print(out *console, r tableops.RestoreReport) error {
 	fmt.Fprintf(out.stdout, "Table %s has the %s in %s that %s had %s %s.\n",
 		words.Printable(r.Name), words.Plural(r.Was.Rows, "row"), words.Plural(r.Was.Files, "file"), words.Printable(r.Was.Spec.Name), when, r.Source)
 	fmt.Fprintln(out.stdout, `Its merging is paused until "tamp resume".`)
+	if r.PausedDeletions > 0 {
+		fmt.Fprintf(out.stdout, "It has %s, paused, from before some of its rows were written. Do not repeat those. "+
+			"See \"tamp table deletions\", cancel any that are not wanted, and run \"tamp resume --retention\" on it.\n", words.Plural(r.PausedDeletions, "open deletion"))
+	}
 	if r.Was.Retention != nil {
 		fmt.Fprintf(out.stdout, "It had a retention of %v, which is off. To drop what has expired, use \"tamp table retain\".\n", period(r.Was.Retention.Seconds))
 	}

@@ -32,7 +32,9 @@ type DeleteRows struct {
 	Filter       *v1.RowFilter `protobuf:"bytes,3,opt,name=filter,proto3" json:"filter,omitempty"`
 	LastDeletion uint64        `protobuf:"varint,4,opt,name=last_deletion,json=lastDeletion,proto3" json:"last_deletion,omitempty"`
 	// With a condition: the hash of the declarations that it was made for.
-	Columns       uint64 `protobuf:"fixed64,5,opt,name=columns,proto3" json:"columns,omitempty"`
+	Columns uint64 `protobuf:"fixed64,5,opt,name=columns,proto3" json:"columns,omitempty"`
+	// From level 6: the restore that carries it into this table, which that restore is still filling.
+	Restoring     string `protobuf:"bytes,6,opt,name=restoring,proto3" json:"restoring,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -100,6 +102,13 @@ func (x *DeleteRows) GetColumns() uint64 {
 		return x.Columns
 	}
 	return 0
+}
+
+func (x *DeleteRows) GetRestoring() string {
+	if x != nil {
+		return x.Restoring
+	}
+	return ""
 }
 
 // What the leader has found of some open deletions. It may be old: a cell that has none of a deletion's rows never gets any.
@@ -728,14 +737,15 @@ var File_internal_wire_deletion_proto protoreflect.FileDescriptor
 
 const file_internal_wire_deletion_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/wire/deletion.proto\x12\ttamp.wire\x1a\x1binternal/wire/erasure.proto\x1a\x1cproto/tamp/v1/deletion.proto\x1a\x1bproto/tamp/v1/rewrite.proto\"\xbc\x01\n" +
+	"\x1cinternal/wire/deletion.proto\x12\ttamp.wire\x1a\x1binternal/wire/erasure.proto\x1a\x1cproto/tamp/v1/deletion.proto\x1a\x1bproto/tamp/v1/rewrite.proto\"\xda\x01\n" +
 	"\n" +
 	"DeleteRows\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12-\n" +
 	"\bdeletion\x18\x02 \x01(\v2\x11.tamp.v1.DeletionR\bdeletion\x12*\n" +
 	"\x06filter\x18\x03 \x01(\v2\x12.tamp.v1.RowFilterR\x06filter\x12#\n" +
 	"\rlast_deletion\x18\x04 \x01(\x04R\flastDeletion\x12\x18\n" +
-	"\acolumns\x18\x05 \x01(\x06R\acolumns\"\xaf\x01\n" +
+	"\acolumns\x18\x05 \x01(\x06R\acolumns\x12\x1c\n" +
+	"\trestoring\x18\x06 \x01(\tR\trestoring\"\xaf\x01\n" +
 	"\x10DeletionProgress\x12\x18\n" +
 	"\aversion\x18\x1e \x01(\x04R\aversion\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12 \n" +

@@ -22,6 +22,12 @@ const maxEndedDeletions = 256
 func init() {
 	register[*wire.Command_DeleteRows]((*wire.Command).GetDeleteRows, command[*wire.DeleteRows]{
 		gate: (*shardState).RefuseWrite, check: rules.CheckDeletion, tableID: (*wire.DeleteRows).GetTable, apply: (*applier).deleteRows,
+		level: func(req *wire.DeleteRows) uint32 {
+			if req.GetRestoring() != "" {
+				return wire.Level6
+			}
+			return 0
+		},
 	})
 	register[*wire.Command_DeletionProgress]((*wire.Command).GetDeletionProgress, command[*wire.DeletionProgress]{
 		gate: (*shardState).RefuseWrite, check: unchecked[*wire.DeletionProgress], tableID: (*wire.DeletionProgress).GetTable, apply: (*applier).noteProgress,
@@ -113,6 +119,7 @@ func (ap *applier) deleteRows(req *wire.DeleteRows) *wire.Outcome {
 	if ap.Level() >= wire.Level4 {
 		t.state.PlanSweep(d, deletions)
 	}
+	deletions.Paused = deletions.Paused || req.Restoring != ""
 	deletions.Last, deletions.LastRequest, deletions.Open = d.Shown.Number, d.Shown.Request, append(deletions.Open, d)
 	ap.tables.indexDeletions(t)
 	return &wire.Outcome{Deletion: t.state.ShowDeletion(d)}

@@ -73,7 +73,14 @@ func (t *State) UndoneAmong(present *tampv1.DeletionList) *tampv1.UndoneDeletion
 func (im *Image) UndoneByCopy(present *tampv1.DeletionList) *tampv1.UndoneDeletions {
 	undone := im.state.UndoneAmong(present)
 	for i, d := range im.state.Deletions.GetOpen() {
-		undone.Deletions = slices.Insert(undone.Deletions, i, im.state.ShowDeletion(d))
+		shown := im.state.ShowDeletion(d)
+		if im.IsFollowed(d) {
+			shown.Description += " (do not repeat this one: it was still open, and a repeat would also delete the rows that were written after it; choose a later state)"
+		}
+		undone.Deletions = slices.Insert(undone.Deletions, i, shown)
 	}
 	return undone
 }
+
+// IsFollowed reports whether any run has been added since an open deletion was requested.
+func (im *Image) IsFollowed(d *wire.SavedDeletion) bool { return im.state.LastPosition > FenceOf(d) }

@@ -34,10 +34,12 @@ func (t *State) RefuseDeletion(req *wire.DeleteRows) *wire.Outcome {
 		bytes += d.Filter.SizeVT()
 	}
 	switch {
-	case t.Phase() != PhaseOpen:
+	case req.Restoring != "" && req.Restoring != t.Spec.GetRestoring():
+		return wire.Refuse(conflict, "table %q is not being filled by that restore", t.Spec.GetName())
+	case t.Phase() != PhaseOpen && req.Restoring == "":
 		return wire.Refuse(conflict, "%s", cmp.Or(t.Phase().NoReads(t.Spec.GetName()), t.NoWrites()))
-	case t.DeletionsPaused():
-		return wire.Refuse(conflict, `a recovery has paused the open deletions of table %q: cancel any that are not wanted, and run "tamp resume --retention" on it`, t.Spec.GetName())
+	case t.DeletionsPaused() && req.Restoring == "":
+		return wire.Refuse(conflict, `a recovery or a restore has paused the open deletions of table %q: cancel any that are not wanted, and run "tamp resume --retention" on it`, t.Spec.GetName())
 	case t.CutBy(req.Deletion.GetCells()) != "":
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, "nothing was deleted, since %s", t.CutBy(req.Deletion.GetCells()))
 	case t.undeletable(req) != "":

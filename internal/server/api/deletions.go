@@ -24,6 +24,9 @@ func (s *Service) DeleteRows(ctx context.Context, req *tampv1.DeleteRowsRequest)
 	if err := cmp.Or(rules.CheckSize(req.SizeVT()), rules.CheckKnownFields(req), checkAll(req.Cells, false)); err != nil {
 		return nil, badRequest(err)
 	}
+	if req.CarriedFrom != nil {
+		return s.carryDeletion(ctx, req)
+	}
 	err := s.checkRangeStart(ctx, req.Table, req.Cells, func() (bool, error) {
 		earlier, err := s.earlierTry(ctx, req)
 		return earlier != nil, err

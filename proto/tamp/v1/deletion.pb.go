@@ -95,8 +95,11 @@ type DeleteRowsRequest struct {
 	// A random number. A retry has the same, and gets the same deletion.
 	Request uint64 `protobuf:"fixed64,6,opt,name=request,proto3" json:"request,omitempty"`
 	// Those of the table, as the caller last saw it.
-	Id            uint64 `protobuf:"varint,7,opt,name=id,proto3" json:"id,omitempty"`
-	LastDeletion  uint64 `protobuf:"varint,8,opt,name=last_deletion,json=lastDeletion,proto3" json:"last_deletion,omitempty"`
+	Id           uint64 `protobuf:"varint,7,opt,name=id,proto3" json:"id,omitempty"`
+	LastDeletion uint64 `protobuf:"varint,8,opt,name=last_deletion,json=lastDeletion,proto3" json:"last_deletion,omitempty"`
+	// Only for a table's restore, in place of the cells, the keys and the predicate. The deletion is the one of this request that was
+	// open in the state which the restore copies. It stays paused in the copy until an operator resumes it. Needs level 6.
+	CarriedFrom   *PastTable `protobuf:"bytes,9,opt,name=carried_from,json=carriedFrom,proto3" json:"carried_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -187,6 +190,75 @@ func (x *DeleteRowsRequest) GetLastDeletion() uint64 {
 	return 0
 }
 
+func (x *DeleteRowsRequest) GetCarriedFrom() *PastTable {
+	if x != nil {
+		return x.CarriedFrom
+	}
+	return nil
+}
+
+// A table as a backup has it, or as it was at some time.
+type PastTable struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	// One of these, as in ListFilesRequest.
+	Backup        string `protobuf:"bytes,2,opt,name=backup,proto3" json:"backup,omitempty"`
+	At            string `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PastTable) Reset() {
+	*x = PastTable{}
+	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PastTable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PastTable) ProtoMessage() {}
+
+func (x *PastTable) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PastTable.ProtoReflect.Descriptor instead.
+func (*PastTable) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_deletion_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PastTable) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *PastTable) GetBackup() string {
+	if x != nil {
+		return x.Backup
+	}
+	return ""
+}
+
+func (x *PastTable) GetAt() string {
+	if x != nil {
+		return x.At
+	}
+	return ""
+}
+
 type Deletion struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From 1 in each table. A dry run has none.
@@ -217,7 +289,7 @@ type Deletion struct {
 
 func (x *Deletion) Reset() {
 	*x = Deletion{}
-	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[1]
+	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -229,7 +301,7 @@ func (x *Deletion) String() string {
 func (*Deletion) ProtoMessage() {}
 
 func (x *Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[1]
+	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -242,7 +314,7 @@ func (x *Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
 func (*Deletion) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_deletion_proto_rawDescGZIP(), []int{1}
+	return file_proto_tamp_v1_deletion_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Deletion) GetNumber() uint64 {
@@ -365,7 +437,7 @@ type ListDeletionsRequest struct {
 
 func (x *ListDeletionsRequest) Reset() {
 	*x = ListDeletionsRequest{}
-	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[2]
+	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -377,7 +449,7 @@ func (x *ListDeletionsRequest) String() string {
 func (*ListDeletionsRequest) ProtoMessage() {}
 
 func (x *ListDeletionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[2]
+	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -390,7 +462,7 @@ func (x *ListDeletionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeletionsRequest.ProtoReflect.Descriptor instead.
 func (*ListDeletionsRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_deletion_proto_rawDescGZIP(), []int{2}
+	return file_proto_tamp_v1_deletion_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ListDeletionsRequest) GetTable() string {
@@ -438,7 +510,7 @@ type DeletionList struct {
 
 func (x *DeletionList) Reset() {
 	*x = DeletionList{}
-	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[3]
+	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +522,7 @@ func (x *DeletionList) String() string {
 func (*DeletionList) ProtoMessage() {}
 
 func (x *DeletionList) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[3]
+	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,7 +535,7 @@ func (x *DeletionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletionList.ProtoReflect.Descriptor instead.
 func (*DeletionList) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_deletion_proto_rawDescGZIP(), []int{3}
+	return file_proto_tamp_v1_deletion_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DeletionList) GetDeletions() []*Deletion {
@@ -516,7 +588,7 @@ type AbandonedDeletions struct {
 
 func (x *AbandonedDeletions) Reset() {
 	*x = AbandonedDeletions{}
-	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[4]
+	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +600,7 @@ func (x *AbandonedDeletions) String() string {
 func (*AbandonedDeletions) ProtoMessage() {}
 
 func (x *AbandonedDeletions) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[4]
+	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -541,7 +613,7 @@ func (x *AbandonedDeletions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonedDeletions.ProtoReflect.Descriptor instead.
 func (*AbandonedDeletions) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_deletion_proto_rawDescGZIP(), []int{4}
+	return file_proto_tamp_v1_deletion_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AbandonedDeletions) GetDeletions() []*Deletion {
@@ -589,7 +661,7 @@ type TableCopy struct {
 
 func (x *TableCopy) Reset() {
 	*x = TableCopy{}
-	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[5]
+	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +673,7 @@ func (x *TableCopy) String() string {
 func (*TableCopy) ProtoMessage() {}
 
 func (x *TableCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[5]
+	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +686,7 @@ func (x *TableCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableCopy.ProtoReflect.Descriptor instead.
 func (*TableCopy) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_deletion_proto_rawDescGZIP(), []int{5}
+	return file_proto_tamp_v1_deletion_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TableCopy) GetId() uint64 {
@@ -698,7 +770,7 @@ type CancelDeletionRequest struct {
 
 func (x *CancelDeletionRequest) Reset() {
 	*x = CancelDeletionRequest{}
-	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[6]
+	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +782,7 @@ func (x *CancelDeletionRequest) String() string {
 func (*CancelDeletionRequest) ProtoMessage() {}
 
 func (x *CancelDeletionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[6]
+	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +795,7 @@ func (x *CancelDeletionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelDeletionRequest.ProtoReflect.Descriptor instead.
 func (*CancelDeletionRequest) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_deletion_proto_rawDescGZIP(), []int{6}
+	return file_proto_tamp_v1_deletion_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CancelDeletionRequest) GetTable() string {
@@ -753,7 +825,7 @@ type UndoneDeletions struct {
 
 func (x *UndoneDeletions) Reset() {
 	*x = UndoneDeletions{}
-	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[7]
+	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +837,7 @@ func (x *UndoneDeletions) String() string {
 func (*UndoneDeletions) ProtoMessage() {}
 
 func (x *UndoneDeletions) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[7]
+	mi := &file_proto_tamp_v1_deletion_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +850,7 @@ func (x *UndoneDeletions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoneDeletions.ProtoReflect.Descriptor instead.
 func (*UndoneDeletions) Descriptor() ([]byte, []int) {
-	return file_proto_tamp_v1_deletion_proto_rawDescGZIP(), []int{7}
+	return file_proto_tamp_v1_deletion_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *UndoneDeletions) GetTable() string {
@@ -806,7 +878,7 @@ var File_proto_tamp_v1_deletion_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_deletion_proto_rawDesc = "" +
 	"\n" +
-	"\x1cproto/tamp/v1/deletion.proto\x12\atamp.v1\x1a\x1dproto/tamp/v1/predicate.proto\x1a\x1bproto/tamp/v1/rewrite.proto\x1a\x19proto/tamp/v1/table.proto\"\x88\x02\n" +
+	"\x1cproto/tamp/v1/deletion.proto\x12\atamp.v1\x1a\x1dproto/tamp/v1/predicate.proto\x1a\x1bproto/tamp/v1/rewrite.proto\x1a\x19proto/tamp/v1/table.proto\"\xbf\x02\n" +
 	"\x11DeleteRowsRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12$\n" +
 	"\x05cells\x18\x02 \x01(\v2\x0e.tamp.v1.CellsR\x05cells\x12%\n" +
@@ -815,7 +887,12 @@ const file_proto_tamp_v1_deletion_proto_rawDesc = "" +
 	"\adry_run\x18\x05 \x01(\bR\x06dryRun\x12\x18\n" +
 	"\arequest\x18\x06 \x01(\x06R\arequest\x12\x0e\n" +
 	"\x02id\x18\a \x01(\x04R\x02id\x12#\n" +
-	"\rlast_deletion\x18\b \x01(\x04R\flastDeletion\"\x8f\x04\n" +
+	"\rlast_deletion\x18\b \x01(\x04R\flastDeletion\x125\n" +
+	"\fcarried_from\x18\t \x01(\v2\x12.tamp.v1.PastTableR\vcarriedFrom\"I\n" +
+	"\tPastTable\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +
+	"\x06backup\x18\x02 \x01(\tR\x06backup\x12\x0e\n" +
+	"\x02at\x18\x03 \x01(\tR\x02at\"\x8f\x04\n" +
 	"\bDeletion\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\x06R\arequest\x12,\n" +
@@ -891,39 +968,41 @@ func file_proto_tamp_v1_deletion_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_tamp_v1_deletion_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_proto_tamp_v1_deletion_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_proto_tamp_v1_deletion_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_proto_tamp_v1_deletion_proto_goTypes = []any{
 	(DeletionState)(0),            // 0: tamp.v1.DeletionState
 	(*DeleteRowsRequest)(nil),     // 1: tamp.v1.DeleteRowsRequest
-	(*Deletion)(nil),              // 2: tamp.v1.Deletion
-	(*ListDeletionsRequest)(nil),  // 3: tamp.v1.ListDeletionsRequest
-	(*DeletionList)(nil),          // 4: tamp.v1.DeletionList
-	(*AbandonedDeletions)(nil),    // 5: tamp.v1.AbandonedDeletions
-	(*TableCopy)(nil),             // 6: tamp.v1.TableCopy
-	(*CancelDeletionRequest)(nil), // 7: tamp.v1.CancelDeletionRequest
-	(*UndoneDeletions)(nil),       // 8: tamp.v1.UndoneDeletions
-	(*Cells)(nil),                 // 9: tamp.v1.Cells
-	(*KeyRange)(nil),              // 10: tamp.v1.KeyRange
-	(*Predicate)(nil),             // 11: tamp.v1.Predicate
+	(*PastTable)(nil),             // 2: tamp.v1.PastTable
+	(*Deletion)(nil),              // 3: tamp.v1.Deletion
+	(*ListDeletionsRequest)(nil),  // 4: tamp.v1.ListDeletionsRequest
+	(*DeletionList)(nil),          // 5: tamp.v1.DeletionList
+	(*AbandonedDeletions)(nil),    // 6: tamp.v1.AbandonedDeletions
+	(*TableCopy)(nil),             // 7: tamp.v1.TableCopy
+	(*CancelDeletionRequest)(nil), // 8: tamp.v1.CancelDeletionRequest
+	(*UndoneDeletions)(nil),       // 9: tamp.v1.UndoneDeletions
+	(*Cells)(nil),                 // 10: tamp.v1.Cells
+	(*KeyRange)(nil),              // 11: tamp.v1.KeyRange
+	(*Predicate)(nil),             // 12: tamp.v1.Predicate
 }
 var file_proto_tamp_v1_deletion_proto_depIdxs = []int32{
-	9,  // 0: tamp.v1.DeleteRowsRequest.cells:type_name -> tamp.v1.Cells
-	10, // 1: tamp.v1.DeleteRowsRequest.keys:type_name -> tamp.v1.KeyRange
-	11, // 2: tamp.v1.DeleteRowsRequest.where:type_name -> tamp.v1.Predicate
-	0,  // 3: tamp.v1.Deletion.state:type_name -> tamp.v1.DeletionState
-	9,  // 4: tamp.v1.Deletion.cells:type_name -> tamp.v1.Cells
-	2,  // 5: tamp.v1.DeletionList.deletions:type_name -> tamp.v1.Deletion
-	2,  // 6: tamp.v1.DeletionList.of_successors:type_name -> tamp.v1.Deletion
-	6,  // 7: tamp.v1.DeletionList.copies:type_name -> tamp.v1.TableCopy
-	5,  // 8: tamp.v1.DeletionList.abandoned:type_name -> tamp.v1.AbandonedDeletions
-	2,  // 9: tamp.v1.AbandonedDeletions.deletions:type_name -> tamp.v1.Deletion
-	2,  // 10: tamp.v1.TableCopy.deletions:type_name -> tamp.v1.Deletion
-	2,  // 11: tamp.v1.UndoneDeletions.deletions:type_name -> tamp.v1.Deletion
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	10, // 0: tamp.v1.DeleteRowsRequest.cells:type_name -> tamp.v1.Cells
+	11, // 1: tamp.v1.DeleteRowsRequest.keys:type_name -> tamp.v1.KeyRange
+	12, // 2: tamp.v1.DeleteRowsRequest.where:type_name -> tamp.v1.Predicate
+	2,  // 3: tamp.v1.DeleteRowsRequest.carried_from:type_name -> tamp.v1.PastTable
+	0,  // 4: tamp.v1.Deletion.state:type_name -> tamp.v1.DeletionState
+	10, // 5: tamp.v1.Deletion.cells:type_name -> tamp.v1.Cells
+	3,  // 6: tamp.v1.DeletionList.deletions:type_name -> tamp.v1.Deletion
+	3,  // 7: tamp.v1.DeletionList.of_successors:type_name -> tamp.v1.Deletion
+	7,  // 8: tamp.v1.DeletionList.copies:type_name -> tamp.v1.TableCopy
+	6,  // 9: tamp.v1.DeletionList.abandoned:type_name -> tamp.v1.AbandonedDeletions
+	3,  // 10: tamp.v1.AbandonedDeletions.deletions:type_name -> tamp.v1.Deletion
+	3,  // 11: tamp.v1.TableCopy.deletions:type_name -> tamp.v1.Deletion
+	3,  // 12: tamp.v1.UndoneDeletions.deletions:type_name -> tamp.v1.Deletion
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_deletion_proto_init() }
@@ -934,14 +1013,14 @@ func file_proto_tamp_v1_deletion_proto_init() {
 	file_proto_tamp_v1_predicate_proto_init()
 	file_proto_tamp_v1_rewrite_proto_init()
 	file_proto_tamp_v1_table_proto_init()
-	file_proto_tamp_v1_deletion_proto_msgTypes[1].OneofWrappers = []any{}
+	file_proto_tamp_v1_deletion_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_tamp_v1_deletion_proto_rawDesc), len(file_proto_tamp_v1_deletion_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
