@@ -15,6 +15,7 @@ Four copies of `spread` each saw the same idle cores, and counted only their own
 | One budget that every check's `spread` shares | Chosen |
 
 [The budget](../scripts/spread/budget.go) is 70% of the cores. A test is charged, for as long as it runs, what it used on average in its last run. A test that starts a cluster in each parallel subtest is charged at least a core for each, or three under the race detector.
+My first version started tests strictly in turn. A third large test then kept every small one out for minutes, with a third of the budget unused, so small tests now pass it.
 A test also waits while the measured load is over the budget. The README's test command and `tamp demo` cannot be spread, so no other test starts while they run. The simulator, lint and the compilers have no bounds in real time, and run under `nice`.
 
 ## The other failures

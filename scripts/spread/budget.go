@@ -17,7 +17,12 @@ const (
 	usableShare  = 0.7
 	samplePeriod = 200 * time.Millisecond
 	retryPeriod  = 20 * time.Millisecond
+	// Tests that are charged this much run for minutes.
+	largeMillicores = 4000
 )
+
+// errLongWait says that a large test would fit only once another has ended. Small tests should use the time until then.
+var errLongWait = errors.New("large tests have the cores")
 
 // A budget is the cores that several runs of this program share. It is a folder. Each running test has a file there,
 // whose size is the test's charge in thousandths of a core, and which its run keeps locked. So a run that dies frees its cores.
@@ -60,9 +65,12 @@ func (b *budget) take(ctx context.Context, millicores int64) (charge, error) {
 		return charge{}, err
 	}
 	for {
-		charged, tests, err := b.charged()
+		charged, large, tests, err := b.charged()
 		if err != nil {
 			return charge{}, err
+		}
+		if millicores >= largeMillicores && large > 0 && large+millicores > b.millicores*3/4 {
+			return charge{}, errLongWait
 		}
 		if tests == 0 || charged+millicores <= b.millicores && (tests < b.fewest || b.busy.Load()+millicores <= b.millicores) {
 			break
@@ -78,16 +86,16 @@ func (b *budget) take(ctx context.Context, millicores int64) (charge, error) {
 	return charge{file}, errors.Join(lock(file, syscall.LOCK_EX), file.Truncate(millicores))
 }
 
-// charged adds up the running tests, and removes the files of those that have ended. It needs the turn.
-func (b *budget) charged() (millicores int64, tests int, _ error) {
+// charged adds up the running tests, and the large ones among them, and removes the files of those that have ended. It needs the turn.
+func (b *budget) charged() (millicores, large int64, tests int, _ error) {
 	paths, err := filepath.Glob(filepath.Join(b.dir, "charges", "*"))
 	if err != nil {
-		return 0, 0, err
+		return 0, 0, 0, err
 	}
 	for _, path := range paths {
 		file, err := os.Open(path)
 		if err != nil {
-			return 0, 0, err
+			return 0, 0, 0, err
 		}
 		info, err := file.Stat()
 		if err == nil {
@@ -95,13 +103,16 @@ func (b *budget) charged() (millicores int64, tests int, _ error) {
 				err = os.Remove(path)
 			} else if errors.Is(err, syscall.EWOULDBLOCK) {
 				millicores, tests, err = millicores+info.Size(), tests+1, nil
+				if info.Size() >= largeMillicores {
+					large += info.Size()
+				}
 			}
 		}
 		if err = errors.Join(err, file.Close()); err != nil {
-			return 0, 0, err
+			return 0, 0, 0, err
 		}
 	}
-	return millicores, tests, nil
+	return millicores, large, tests, nil
 }
 
 func (c charge) lower(millicores int64) { _ = c.file.Truncate(millicores) } // If it fails, the test stays charged too much.

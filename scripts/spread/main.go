@@ -71,11 +71,12 @@ func run(ctx context.Context, args []string, out io.Writer) error {
 	longestFirst(o, tests)
 	report := newReport(out, o.verbose, tests)
 	o.budget = cmp.Or(o.budget, filepath.Join(dir, "budget"))
-	if err := cmp.Or(runAll(ctx, o, tests, report.add), context.Cause(ctx)); err != nil {
-		return err
+	done := func(t *test) {
+		_ = remember(o, []*test{t}) // A time that is lost costs only speed.
+		report.add(t)
 	}
-	if err := remember(o, tests); err != nil {
-		fmt.Fprintln(out, "The tests' times were not saved:", err)
+	if err := cmp.Or(runAll(ctx, o, tests, done), context.Cause(ctx)); err != nil {
+		return err
 	}
 	return report.finish()
 }

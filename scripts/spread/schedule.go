@@ -2,11 +2,13 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/big"
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -51,7 +53,7 @@ func (t *test) run(ctx context.Context, o options) {
 	}
 }
 
-// runAll starts the tests in order, and passes each to done when it has ended.
+// runAll starts the tests in order, except that others pass a large one that must wait long. It passes each to done when it has ended.
 func runAll(ctx context.Context, o options, tests []*test, done func(*test)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -62,18 +64,16 @@ func runAll(ctx context.Context, o options, tests []*test, done func(*test)) err
 	var group sync.WaitGroup
 	defer group.Wait()
 	running := make(chan struct{}, max(o.most, 1))
-	for _, t := range tests {
+	for left := slices.Clone(tests); len(left) > 0; {
 		running <- struct{}{}
-		release := func() {}
+		next, release := 0, func() {}
 		if !o.untimed {
-			first, later := chargeOf(o, t)
-			taken, err := cores.take(ctx, first)
-			if err != nil {
+			if next, release, err = admit(ctx, o, cores, left); err != nil {
 				return err
 			}
-			time.AfterFunc(warmUp, func() { taken.lower(later) })
-			release = taken.release
 		}
+		t := left[next]
+		left = slices.Delete(left, next, next+1)
 		if err := context.Cause(ctx); err != nil {
 			return err
 		}
@@ -86,6 +86,22 @@ func runAll(ctx context.Context, o options, tests []*test, done func(*test)) err
 		})
 	}
 	return nil
+}
+
+// admit charges the budget for the first test that need not wait long, and returns its index.
+func admit(ctx context.Context, o options, cores *budget, tests []*test) (index int, release func(), _ error) {
+	for {
+		for i, t := range tests {
+			first, later := chargeOf(o, t)
+			if taken, err := cores.take(ctx, first); !errors.Is(err, errLongWait) {
+				time.AfterFunc(warmUp, func() { taken.lower(later) })
+				return i, taken.release, err
+			}
+		}
+		if err := sleep(ctx, samplePeriod); err != nil {
+			return 0, nil, err
+		}
+	}
 }
 
 // ticks counts the time of the cores that this process may use. Work under nice gives way, so it is not busy.

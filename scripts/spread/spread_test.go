@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -137,6 +138,9 @@ func TestRunsShareOneBudget(t *testing.T) {
 	}
 	whole := try(one, 9000, true) // It is too large, so it runs alone.
 	try(other, 1, false)
+	if _, err := other.take(t.Context(), largeMillicores); !errors.Is(err, errLongWait) {
+		t.Fatalf("a second large test gave %v", err)
+	}
 	whole.lower(3000)
 	try(other, 1001, false)
 	other.busy.Store(3900)
