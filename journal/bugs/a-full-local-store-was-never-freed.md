@@ -11,6 +11,8 @@
 
 **Fix.** [The reserve has a top layer](../../internal/dev/store/smalldb/room.go) of 8 MiB for such writes. If thinly spread deletes use it up, the segment with the most dead bytes is emptied. My first test never reached that case, since it takes a database of over 130 MB.
 
+A second model found that this fix still refused empty objects, whose size it took for unknown. A new leader claims its turn with one, so the deadlock came back after any change of leader. `TestAFullStoreTakesAnEmptyObject` shows that.
+
 **Cost.** The reserve is 8 MiB larger, and 33 bytes for each object.
 
 **Test.** `TestOnAFullDiskADeleteMakesRoomForAsManyBytes`.

@@ -131,7 +131,7 @@ func (b *backend) prune(path string) {
 
 // checkRoom keeps new files from taking the room that the database needs to delete.
 func (b *backend) checkRoom(size *int64) error {
-	if size == nil || *size <= 0 {
+	if size == nil || *size < 0 {
 		size = new(int64(math.MaxInt64))
 	}
 	if b.small != nil && !b.small.Admit(*size) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -91,6 +92,23 @@ func TestNoFileOfASmallObjectHasItsNameBeforeItIsSynced(t *testing.T) {
 	err := MakePlain(b.bucket, true, nil)
 	if named, _ := filepath.Glob("bucket/a/*"); err == nil || len(named) > 0 {
 		t.Errorf("got %v, and the files %v", err, named)
+	}
+}
+
+// A new leader claims its turn with an empty object, and can free no room until it has.
+func TestAFullStoreTakesAnEmptyObject(t *testing.T) {
+	b := newMixedBucket(t, 0)
+	// With a file in the place of its folder, the reserve can never be whole.
+	reserve := filepath.Join(b.bucket, databaseFolder, "reserve")
+	err := errors.Join(b.small.Close(), os.RemoveAll(reserve), os.WriteFile(reserve, nil, 0o600))
+	if err == nil {
+		b.small, err = openDatabase(b.bucket, false, slog.New(slog.DiscardHandler))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if empty, large := b.putFile("claim", "", nil), b.putFile("rows", strings.Repeat("x", 2<<20), nil); empty != nil || large == nil {
+		t.Errorf("an empty object gave %v, and a large one %v", empty, large)
 	}
 }
 
