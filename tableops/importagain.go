@@ -26,15 +26,15 @@ import (
 // earlierCopies has one folder's, by their originals' paths. An original has one for each try, of which at most one is imported.
 type earlierCopies struct {
 	tries map[string][]s3store.Entry
-	// gone has the originals that are no longer in the folder, by the folders that they were directly in.
-	gone map[string][]string
+	// gone has the originals that are no longer in the folder.
+	gone []string
 	// inherited has the listed copies that were made for another table, of which this is a clone or an export.
 	inherited map[string]string
 }
 
 // findEarlierCopies takes the folder's objects.
 func (r *folderReader) findEarlierCopies(ctx context.Context, objects []s3store.Entry) (earlierCopies, error) {
-	e := earlierCopies{map[string][]s3store.Entry{}, map[string][]string{}, map[string]string{}}
+	e := earlierCopies{tries: map[string][]s3store.Entry{}, inherited: map[string]string{}}
 	note := func(object s3store.Entry) (original string) {
 		original, isCopy := rules.OriginalOfCopy(object.Path)
 		if !isCopy || !strings.HasPrefix(original, r.folder()) || strings.HasSuffix(original, receiptSuffix) {
@@ -61,9 +61,7 @@ func (r *folderReader) findEarlierCopies(ctx context.Context, objects []s3store.
 	for _, object := range objects {
 		delete(gone, object.Path)
 	}
-	for _, original := range slices.Sorted(maps.Keys(gone)) {
-		e.gone[path.Dir(original)] = append(e.gone[path.Dir(original)], original)
-	}
+	e.gone = slices.Sorted(maps.Keys(gone))
 	return e, err
 }
 
@@ -112,20 +110,21 @@ func (c *copies) checkOverwrites(ctx context.Context, conn *connection, t *impor
 		return nil, err
 	}
 	defer store.Close()
-	fresh, gone := map[string][]*tampv1.Run{}, []string(nil)
+	fresh, gone := partitionedRuns{map[string][]*tampv1.Run{}, map[string][]*tampv1.Run{}}, slices.Clone(c.earlier.gone)
 	for _, encoded := range t.fresh {
 		run := encoded.Decode()
-		folder := path.Dir(originalOf(c.folder, run.Files[0].Path))
-		if fresh[folder] = append(fresh[folder], run); len(fresh[folder]) == 1 {
-			gone = append(gone, c.earlier.gone[folder]...)
-		}
+		fresh.add(originalOf(c.folder, run.Files[0].Path), run)
 	}
 	from, table := newInspector(store, t.spec), &tampv1.Table{Id: t.id, Spec: t.spec}
 	group, checking := errgroup.WithContext(ctx)
 	group.SetLimit(parallelInspections)
 	for i, original := range gone {
 		group.Go(func() error {
-			beside := fresh[path.Dir(original)]
+			beside := fresh.beside(original)
+			if len(beside) == 0 {
+				gone[i] = ""
+				return nil
+			}
 			if imported, err := isPathImported(checking, conn, table, beside[0], c.folder+original); !imported {
 				gone[i] = ""
 				return err
@@ -144,6 +143,37 @@ func (c *copies) checkOverwrites(ctx context.Context, conn *connection, t *impor
 	}
 	err = group.Wait()
 	return slices.DeleteFunc(gone, func(original string) bool { return original == "" }), err
+}
+
+// partitionedRuns finds the files that could have another's rows. Only the folders named name=value tell rows apart. So
+// day=5/run1/a could have those of day=5/run2/b, and of day=5/hour=1/c, but not those of day=6/d.
+type partitionedRuns struct{ in, below map[string][]*tampv1.Run }
+
+// partitionsOf returns the Hive partition that a file is in, and all those around that, of which the first is "".
+func partitionsOf(file string) (own string, outer []string) {
+	for folder := range strings.SplitSeq(path.Dir(file), "/") {
+		if strings.Index(folder, "=") > 0 {
+			own, outer = own+folder+"/", append(outer, own)
+		}
+	}
+	return own, outer
+}
+
+func (p partitionedRuns) add(file string, run *tampv1.Run) {
+	own, outer := partitionsOf(file)
+	p.in[own] = append(p.in[own], run)
+	for _, partition := range outer {
+		p.below[partition] = append(p.below[partition], run)
+	}
+}
+
+func (p partitionedRuns) beside(file string) []*tampv1.Run {
+	own, outer := partitionsOf(file)
+	runs := slices.Concat(p.in[own], p.below[own])
+	for _, partition := range outer {
+		runs = append(runs, p.in[partition]...)
+	}
+	return runs
 }
 
 // keysOfEarlier returns nil unless an original has just one copy, and that can be read.

@@ -151,6 +151,8 @@ func (r *folderReader) runOfAny(ctx context.Context, object s3store.Entry) (run 
 	switch {
 	case err != nil:
 		return nil, err
+	case isTampsOutput(object, data):
+		return nil, ownedByTamp(object.Path)
 	case r.table.Spec.Format != parquet.Name:
 		return r.runOfObject(ctx, object, data)
 	case object.Bytes == 0 || parquet.IsEmpty(data, object.Bytes):
@@ -291,7 +293,7 @@ func dataObjects(ctx context.Context, store *s3store.Store, folder string, spec 
 		}
 	})
 	if err == nil && owned == nil {
-		owned = refuseOwnedFolder(ctx, store, folder)
+		owned = cmp.Or(refuseTampRoots(ctx, store, objects), refuseOwnedFolder(ctx, store, folder))
 	}
 	switch {
 	case err != nil || owned != nil:

@@ -3,11 +3,13 @@ package tableops_test
 import (
 	"bytes"
 	"context"
+	"io"
 	"strings"
 	"testing"
 
 	"github.com/parquet-go/parquet-go"
 
+	"github.com/quarrystone/tamp/internal/chores/chain"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/manifest"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -70,14 +72,33 @@ func TestRowsInTheWrongCellAreRefusedUncheckedAndFoundByVerify(t *testing.T) {
 }
 
 func TestAFolderOfAnotherTampTableIsRefused(t *testing.T) {
-	table := newParquetTable()
-	own := addRuns(startCluster(), newName(), "a")[0].Path
-	for _, name := range []string{strings.Replace(own, ".sst", ".parquet", 1), rules.WithTry("new-imports/7/", "new-imports/7/old/0.parquet", 1)} {
-		folder := &tableops.Folder{Prefix: newName() + "/", Table: table}
-		storeRows(folder.Prefix+name, keyed[string]{1, "a"})
-		_, err := startCluster().Import(t.Context(), tableops.ImportOptions{Folder: folder})
-		wantError(t, err, "files of a Tamp table")
+	ctx, cluster := t.Context(), startCluster()
+	const name = "20270110/10/1799606000-web.parquet" // Tamp could have issued it, and so could a logger.
+	take := func(table, name string, store func(root, path string)) error {
+		root := newName()
+		store(root, root+"/"+name)
+		_, err := cluster.Import(ctx, tableops.ImportOptions{Folder: &tableops.Folder{Prefix: root + "/", Table: table}})
+		return err
 	}
+	plain := func(_, path string) { storeRows(path, keyed[string]{1, "a"}) }
+	check(take(newParquetTable(), name, plain))
+	wantError(t, take(newParquetTable(), rules.WithTry("new-imports/7/", "new-imports/7/old/0.parquet", 1), plain), "files of a Tamp table")
+
+	// The root has a chain, which is not among the imported files.
+	root := newName()
+	plain(root, root+"/"+name)
+	check(store().Put(ctx, chain.Prefix(root)+"link", strings.NewReader("x"), 1))
+	_, err := cluster.Import(ctx, tableops.ImportOptions{Folder: &tableops.Folder{Prefix: root + "/20270110/", Table: newParquetTable()}})
+	wantError(t, err, "files of a Tamp table")
+
+	// A file that Tamp wrote was copied without its cluster's chain.
+	table := newName()
+	own := addRuns(cluster, table, "a")[0]
+	wantError(t, take(table, strings.Replace(name, ".parquet", ".sst", 1), func(_, path string) {
+		data := must(store().Get(ctx, own.Path, 0, int64(own.Bytes)))
+		defer data.Close()
+		check(store().Put(ctx, path, bytes.NewReader(must(io.ReadAll(data))), int64(own.Bytes)))
+	}), "files of a Tamp table")
 }
 
 func TestRequiredFieldsThatOnlySomeFilesHaveBecomeNullable(t *testing.T) {

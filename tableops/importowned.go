@@ -4,11 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"path"
 	"regexp"
 	"strings"
 
+	"github.com/quarrystone/tamp/format/parquet"
+	"github.com/quarrystone/tamp/format/sstable"
+	"github.com/quarrystone/tamp/internal/chores/chain"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/s3store"
 )
@@ -51,6 +55,36 @@ func ownedBy(what, evidence string) error {
 		"Write its current rows to a new folder, or write a manifest of its live files", what, evidence)
 }
 
+// ownedByTamp is for a table's folder, which has a merge's inputs beside its outputs, and for one of copies, which has every try.
+func ownedByTamp(evidence string) error {
+	return fmt.Errorf(`the folder has files of a Tamp table, as %q shows. Some may be dead, so importing them all could double rows and bring back deleted ones. `+
+		`Import what "tamp export" writes in that cluster, or write a manifest of the files that you want`, evidence)
+}
+
+// A name does not prove that a file is Tamp's: logs/20270110/10/7-web.parquet has the form of one. It counts only if
+// the root that it implies has a cluster's chain, or if Tamp wrote the file.
+
+func refuseTampRoots(ctx context.Context, store *s3store.Store, objects []s3store.Entry) error {
+	asked := map[string]bool{}
+	for _, object := range objects {
+		root := path.Dir(path.Dir(path.Dir(object.Path)))
+		if asked[root] || !rules.NamedByTamp(object.Path) {
+			continue
+		}
+		asked[root] = true
+		if page, err := store.List(ctx, chain.Prefix(root), ""); len(page) > 0 {
+			return ownedByTamp(object.Path)
+		} else if err != nil && !errors.Is(err, fs.ErrPermission) {
+			return fmt.Errorf("looking whether %q is the root of a Tamp cluster: %w", root, err)
+		}
+	}
+	return nil
+}
+
+func isTampsOutput(object s3store.Entry, data io.ReaderAt) bool {
+	return rules.NamedByTamp(object.Path) && (parquet.IsTamps(data, object.Bytes) || sstable.IsTamps(data, object.Bytes))
+}
+
 // refuseOwnedObject refuses a folder for one object inside it: a table format's record, or a file that is named as one's are.
 func refuseOwnedObject(object string) error {
 	for _, f := range tableFormats {
@@ -58,10 +92,8 @@ func refuseOwnedObject(object string) error {
 			return ownedBy(f.what, object)
 		}
 	}
-	// A table's folder has a merge's inputs beside its outputs, and one of copies has every try.
-	if _, isCopy := rules.OriginalOfCopy(object); isCopy || rules.NamedByTamp(object) {
-		return fmt.Errorf(`the folder has files of a Tamp table, as %q shows. Some may be dead, so importing them all could double rows and bring back deleted ones. `+
-			`Import what "tamp export" writes in that cluster, or write a manifest of the files that you want`, object)
+	if _, isCopy := rules.OriginalOfCopy(object); isCopy {
+		return ownedByTamp(object)
 	}
 	for _, f := range formatsByPath {
 		if f.file.MatchString(object) {

@@ -47,6 +47,13 @@ func IsIcebergs(file io.ReaderAt, size int64) (is bool) {
 		slices.ContainsFunc(metadata.KeyValues, func(entry footer.KeyValue) bool { return entry.Key == "iceberg.schema" })
 }
 
+// IsTamps reports whether any release of this package wrote a file.
+func IsTamps(file io.ReaderAt, size int64) (is bool) {
+	defer survive(new(error))
+	metadata, err := readFooter(file, size)
+	return err == nil && strings.HasPrefix(metadata.CreatedBy, "tamp version ")
+}
+
 // DroppedColumns returns those of a file's columns that the table has dropped. Readers hide their values, and a merge leaves them out.
 func DroppedColumns(ctx context.Context, table *tampv1.TableSpec, file io.ReaderAt, size int64) ([]string, error) {
 	c, err := newCodec(table)

@@ -120,6 +120,9 @@ func (c *PathColumns) see(values []pathValue) {
 // typeOf returns the narrowest type that keeps a value as it is written.
 func (c *PathColumns) typeOf(v pathValue) columns.Type {
 	isPartition := v.name == c.table.PartitionBy // It can only be text or an integer.
+	if v.name == c.table.WindowBy || v.name == c.table.Version {
+		v.written = columns.Type{} // It cannot be text.
+	}
 	if _, err := strconv.ParseBool(v.text); v.written == textColumn || v.written.Physical == "BOOLEAN" && err == nil && !isPartition {
 		return v.written
 	}

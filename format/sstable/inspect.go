@@ -54,6 +54,13 @@ func InspectFor(table *tampv1.TableSpec, file io.ReaderAt, size int64) (_ *tampv
 	return nil, errNoRows
 }
 
+// IsTamps reports whether a file is an sstable that neither Pebble nor RocksDB wrote.
+func IsTamps(file io.ReaderAt, size int64) (is bool) {
+	defer func() { _ = recover() }() // A damaged file is nobody's.
+	t, err := openTable(file, size)
+	return err == nil && !t.byEngine
+}
+
 func inspectRows(t *table) (*tampv1.File, error) {
 	r, err := newRowReader(t, format.KeyRange{})
 	if err != nil {

@@ -1,10 +1,11 @@
 """Makes clients of the AWS SDKs."""
 
+import configparser
 import contextlib
 import os
 import ssl
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import Any
 from urllib.parse import quote
 
@@ -84,11 +85,13 @@ def s3_client(settings: dict[str, Any], variables: dict[str, str]) -> Any:
     if endpoint and "://" not in endpoint:
         endpoint = f"{settings['scheme']}://{endpoint}"
     addressing = "virtual" if settings.get("force_virtual_addressing") else "path"
-    config = NO_TRAILERS | {
+    config: dict[str, Any] = NO_TRAILERS | {
         "signature_version": UNSIGNED if settings.get("anonymous") else None,
-        "s3": {"addressing_style": addressing, "payload_signing_enabled": False},
+        "s3": {"addressing_style": addressing, "payload_signing_enabled": False, "use_accelerate_endpoint": False},
         "ignore_configured_endpoint_urls": True,
     }
+    if endpoint:  # botocore would refuse it beside these, which are settings for Amazon's own endpoints.
+        config |= {"use_fips_endpoint": False, "use_dualstack_endpoint": False}
     keys = _keys_of_role(settings, variables) if settings.get("role_arn") else settings
     client = _aws_client(
         "s3",
@@ -160,18 +163,39 @@ def _aws_client(service: str, config: dict[str, Any], variables: dict[str, str],
     def session_of(**chosen: str | None) -> Any:
         return botocore.session.Session({name: (None, None, value, None) for name, value in chosen.items()})
 
+    profile = variables.get("AWS_DEFAULT_PROFILE") or variables.get("AWS_PROFILE") or None
+    credentials = variables.get("AWS_SHARED_CREDENTIALS_FILE", "~/.aws/credentials")
     session = session_of(
-        profile=variables.get("AWS_DEFAULT_PROFILE") or variables.get("AWS_PROFILE") or None,
-        config_file=variables.get("AWS_CONFIG_FILE", "~/.aws/config"),
-        credentials_file=variables.get("AWS_SHARED_CREDENTIALS_FILE", "~/.aws/credentials"),
+        profile=profile, config_file=variables.get("AWS_CONFIG_FILE", "~/.aws/config"), credentials_file=credentials
     )
+    # pyarrow reads only these three of the environment. botocore would also heed a stale token or time of expiry.
+    keys = _keys_among({name.lower(): value for name, value in aws_keys().items()})
     try:
         session.get_scoped_config()
     except (botocore.exceptions.ProfileNotFound, botocore.exceptions.ConfigParseError):
-        # pyarrow goes on without them, with the keys that it was given or finds in the environment.
+        # pyarrow goes on with the keys that it can find.
         session = session_of(profile=None, config_file=os.devnull, credentials_file=os.devnull)
+        keys = keys or _keys_in_file(credentials, profile or "default")
+    if not arguments.get("aws_access_key_id"):
+        arguments |= keys
     with metadata_only_if_configured():
         if service == "s3" and not arguments["aws_access_key_id"] and not session.get_credentials():
             # With no keys, pyarrow too asks unsigned, and so uses a bucket that is open to all.
             settings = settings.merge(botocore.config.Config(signature_version=botocore.UNSIGNED))
-        return session.create_client(service, config=settings, **arguments)
+        trust = ssl.get_default_verify_paths().cafile or True  # It is pyarrow's, whatever AWS_CA_BUNDLE says.
+        return session.create_client(service, config=settings, verify=trust, **arguments)
+
+
+def _keys_among(entries: Mapping[str, str]) -> dict[str, str | None]:
+    """Returns the arguments for a client, or none if a key is missing."""
+    keys = {name.lower(): entries.get(name.lower()) or None for name in _KEYS}
+    return keys if keys["aws_access_key_id"] and keys["aws_secret_access_key"] else {}
+
+
+def _keys_in_file(path: str, profile: str) -> dict[str, str | None]:
+    """Like pyarrow, and unlike botocore, this bears a repeated profile or key, and lines that mean nothing."""
+    profiles = configparser.RawConfigParser(strict=False, allow_no_value=True)
+    with contextlib.suppress(configparser.Error, UnicodeError):
+        profiles.read(os.path.expanduser(path))
+        return _keys_among(profiles[profile] if profiles.has_section(profile) else {})
+    return {}

@@ -1,5 +1,6 @@
 """A folder is imported again, after its writers have gone on."""
 
+import datetime as dt
 from pathlib import Path
 from typing import Any
 
@@ -130,6 +131,27 @@ def test_an_overwritten_partition_is_not_doubled(lake: Lake, folder: str, merged
     assert "Imported 1 file" in lake.run("--originals-deleted")
 
 
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [
+        ("day=5/r1", "day=5/r2"),
+        ("day=5/small", "day=5"),
+        ("day=5", "day=5/hour=1"),
+        ("day=5/hour=1", "day=5"),
+        ("a/day=5", "b/day=5"),
+    ],
+)
+def test_a_partition_that_was_overwritten_in_another_folder_is_not_doubled(lake: Lake, old: str, new: str) -> None:
+    lake.create()
+    lake.put(f"{old}/a.parquet", keys(1, 2))
+    lake.take()
+    delete(lake, f"{old}/a.parquet")
+    lake.put(f"{new}/b.parquet", keys(1, 2, 3))
+    lake.upload()
+    assert f'{old}/a.parquet" has left the folder' in (outcome := lake.run()), outcome
+    assert column(lake) == [1, 2]
+
+
 def test_originals_that_were_deleted_change_nothing(lake: Lake) -> None:
     lake.create()
     lake.put("day=1/a.parquet", keys(1, 2))
@@ -160,6 +182,18 @@ def test_pandas_reads_its_own_partitions_alike_from_copies_and_merges(lake: Lake
     assert read() == values * 2
     lake.merge()
     assert read() == values * 2
+
+
+@pytest.mark.parametrize("role", ["window", "version"])
+def test_a_text_of_pandas_is_a_date_where_the_table_needs_one(lake: Lake, role: str) -> None:
+    if role == "window":
+        lake.create(window_by="day", window_seconds=86400)
+    else:
+        options = '--format-options={"sort_by":["k"],"newest_wins":true,"version":"day"}'
+        assert "ready" in lake.command("table", "create", lake.table, "--format=parquet", "--newest-wins", options)
+    pd.DataFrame({"k": [1], "day": ["2027-01-05"]}).to_parquet(lake.local, partition_cols=["day"])
+    lake.take()
+    assert column(lake, "day") == [dt.date(2027, 1, 5)]
 
 
 def test_a_copy_has_no_schema_that_lacks_its_new_column(lake: Lake) -> None:

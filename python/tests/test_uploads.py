@@ -143,6 +143,35 @@ def test_uploads_have_the_trust_and_the_route_of_reads(
     assert len(writes) == 1
 
 
+KEYS = "[default]\naws_access_key_id = filed\naws_secret_access_key = secret\n"
+
+
+@pytest.mark.parametrize(
+    ("variables", "credentials"),
+    [
+        ({"REQUESTS_CA_BUNDLE": ""}, ""),
+        ({"AWS_CA_BUNDLE": ""}, ""),
+        ({"AWS_SECURITY_TOKEN": "stale"}, ""),
+        ({"AWS_CREDENTIAL_EXPIRATION": "2020-01-01T00:00:00Z"}, ""),
+        ({"AWS_USE_FIPS_ENDPOINT": "true", "AWS_USE_DUALSTACK_ENDPOINT": "true"}, ""),
+        ({}, KEYS + "[other]\nx = 1\n" * 2),
+        ({}, KEYS + "a stray line\n"),
+    ],
+)
+def test_uploads_ignore_what_only_botocore_would_mind(
+    variables: dict[str, str], credentials: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with bucket(monkeypatch, 1, lambda *_: 200) as (place, writes):
+        (file := tmp_path / "credentials").write_text(credentials)
+        key = "" if credentials else "given"
+        keys = {"AWS_ACCESS_KEY_ID": key, "AWS_SECRET_ACCESS_KEY": key, "AWS_SHARED_CREDENTIALS_FILE": str(file)}
+        for name, value in (keys | variables).items():
+            monkeypatch.setenv(name, value)
+        _store.Store(place).put("t/1-a", pa.py_buffer(b"a"))
+    assert f"Credential={key or 'filed'}/" in writes[0].headers["Authorization"]
+    assert "X-Amz-Security-Token" not in writes[0].headers
+
+
 class LikeS3fs:
     """Repeats a call as s3fs does: by itself, in its botocore, and once more in aiohttp."""
 
