@@ -17,4 +17,6 @@ The comparison only decides who leads. Going on in a store that lacks links stil
 
 **A wrong guess.** The first version took any later link as proof that a store had the settled one. A leader of shard 0 had just written such a link into the empty server, and so passed. Only the settled link itself counts.
 
+**A hole that this opened.** The store's name may come to lead to an empty server for everyone, writers included, while one member keeps an old connection to the real store. In one of two runs, that member led for the whole 45 s, and acknowledged uploads that went elsewhere. So while any member says that it has another store, all close their idle connections every second. They then all find the empty store, and the cluster stops.
+
 **What is left.** If shard 0's leader moves to an exact copy between two of its links, the copy becomes the cluster's store by this rule. The others hand over to that member, and status names them within 10 s, though they are the ones with the right address. Links cannot tell these two cases apart.

@@ -18,8 +18,9 @@ type balancerHost struct {
 	// status is nil for the first second.
 	status atomic.Pointer[tampv1.BalancerStatus]
 	store  atomic.Pointer[balance.StoreHealth]
-	// decider is the balancer's, as of its last report.
-	decider atomic.Uint64
+	// These are the balancer's, as of its last report.
+	decider      atomic.Uint64
+	storesDiffer atomic.Bool
 }
 
 func newBalancerHost(n *Node, m *member) *balancerHost {
@@ -34,6 +35,7 @@ func (h *balancerHost) tick(now time.Duration) {
 	if h.balancer.Tick(now) {
 		h.status.Store(h.balancer.Status(now))
 		h.decider.Store(h.balancer.Decider())
+		h.storesDiffer.Store(h.balancer.StoresDiffer())
 	}
 }
 

@@ -30,3 +30,9 @@ func (n *Node) LeaderOfShard0() uint64 {
 	}
 	return 0
 }
+
+// StoresDiffer reports whether some member has lately said that it has another store than the rest.
+func (n *Node) StoresDiffer() bool {
+	m := n.member.Load()
+	return m != nil && m.balancer.storesDiffer.Load()
+}

@@ -37,7 +37,9 @@ const (
 // if the store is down or slow for them all.
 func watchStore(ctx context.Context, n *node.Node, service *api.Service) {
 	watch := storeWatch{
-		written: bytesWritten,
+		written:      bytesWritten,
+		storesDiffer: n.StoresDiffer,
+		redial:       service.CloseStore,
 		report: func(health balance.StoreHealth) {
 			health.Other = service.Lookout.HasOtherStore()
 			n.SetStoreHealth(health)
@@ -84,6 +86,10 @@ type storeWatch struct {
 	probe     func(context.Context) error
 	written   func() uint64
 	report    func(balance.StoreHealth)
+	// While the members' stores differ, redial closes idle connections. The store's name may have come to lead elsewhere for
+	// everyone, writers included, and only an old connection still to the real store. The cluster must then stop.
+	storesDiffer func() bool
+	redial       func()
 
 	health balance.StoreHealth
 	// waitingSince is when the first probe since the last sign began, or zero.
@@ -116,6 +122,9 @@ func (w *storeWatch) run(ctx context.Context) {
 		}
 		if now := time.Now(); !now.Before(probeAt) {
 			probeAt = now.Add(storeProbeEvery)
+			if w.storesDiffer() {
+				w.redial()
+			}
 			if w.failed || !w.waitingSince.IsZero() || w.health.LastWait >= storePatience || w.isOverdue() {
 				probeAt = probeAt.Add(storePatience)
 				w.waitingSince = cmp.Or(w.waitingSince, now)

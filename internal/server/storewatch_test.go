@@ -31,8 +31,9 @@ func TestAMemberLacksTheStoreOnlyIfNothingIsServed(t *testing.T) {
 				defer cancel()
 				began, lacksAfter, longest := time.Now(), never, time.Duration(0)
 				watch := storeWatch{
-					isOverdue: func() bool { return true },
-					written:   func() uint64 { return uint64(time.Since(began) / c.writeEvery) },
+					storesDiffer: func() bool { return false },
+					isOverdue:    func() bool { return true },
+					written:      func() uint64 { return uint64(time.Since(began) / c.writeEvery) },
 					probe: func(ctx context.Context) error {
 						chores.Machine{}.Sleep(ctx, c.probeTakes)
 						return c.refusal
@@ -49,4 +50,20 @@ func TestAMemberLacksTheStoreOnlyIfNothingIsServed(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAMemberDialsTheStoreAnewWhileTheMembersStoresDiffer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		began, first := time.Now(), time.Hour
+		watch := storeWatch{
+			isOverdue: func() bool { return false }, written: func() uint64 { return 0 }, report: func(balance.StoreHealth) {},
+			storesDiffer: func() bool { return time.Since(began) > 30*time.Second },
+			redial:       func() { first = min(first, time.Since(began)) },
+		}
+		if watch.run(ctx); first < 30*time.Second || first > 32*time.Second {
+			t.Errorf("it first closed its connections after %v", first)
+		}
+	})
 }

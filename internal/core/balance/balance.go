@@ -193,6 +193,11 @@ func (b *Balancer) unfit(now time.Duration, self Self) string {
 // Decider returns the member that leads shard 0 by the latest reports, or 0.
 func (b *Balancer) Decider() uint64 { return b.shards[decidingShard].leader }
 
+// StoresDiffer reports whether some member has said that it has another store than the rest.
+func (b *Balancer) StoresDiffer() bool {
+	return slices.ContainsFunc(b.members, func(m *member) bool { return m.load.GetUnfit() == hasOtherStore })
+}
+
 func (b *Balancer) deciding() bool { return b.Decider() == b.id }
 
 // decide returns the handovers to ask for now.
