@@ -83,7 +83,7 @@ func (s *Service) Overview(ctx context.Context, req *tampv1.OverviewRequest) (*t
 	placement := s.node.Placement()
 	question := &tampv1.StatusRequest{Detail: true, Table: req.Table}
 	members := s.askMembers(ctx, placement, question)
-	if question.Pools = overview.Pools(members); len(question.Pools) > 0 {
+	if question.Pools = overview.Pools(members, prefix); len(question.Pools) > 0 {
 		s.askAgain(ctx, placement, members, question)
 	}
 	for _, member := range members {

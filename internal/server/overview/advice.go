@@ -319,6 +319,10 @@ func (c *cluster) diagnose(table string) *tampv1.Diagnosis {
 			f.Text = c.withSoundAdvice(f.Text, table, catalog.WorkKind(d.Table.GetSpec()))
 		}
 	}
+	// Jobs that have been planned, such as copies out of packs, are not under way while no worker can take them.
+	if d.Table.GetRunningJobs() == 0 && slices.ContainsFunc(d.Findings, func(f *tampv1.Finding) bool { return f.Kind == tampv1.FindingKind_FINDING_KIND_NO_WORKER }) {
+		d.Findings = slices.DeleteFunc(d.Findings, func(f *tampv1.Finding) bool { return f.Kind == tampv1.FindingKind_FINDING_KIND_MERGING })
+	}
 	if why := leader.GetChain().GetWritesWait(); why != "" {
 		d.Findings = append(d.Findings, &tampv1.Finding{Kind: tampv1.FindingKind_FINDING_KIND_THROTTLED, Text: sentence(why)})
 	}

@@ -17,8 +17,14 @@ func Confine(node *tampv1.NodeStatus, prefix string) {
 		return
 	}
 	node.History = nil
+	isOthers := func(b *tampv1.Backlog) bool { return !strings.HasPrefix(b.Pool, prefix) }
 	for _, shard := range slices.Concat(node.Shards, node.Moving) {
 		shard.ReadyFormats, shard.Ready = nil, nil
+		for _, b := range node.GetDetail().GetBacklogs() {
+			if b.Shard == shard.Shard && b.Ready && !isOthers(b) {
+				shard.ReadyFormats = append(shard.ReadyFormats, b.Format)
+			}
+		}
 		shard.UnreadableTables = slices.DeleteFunc(slices.Clone(shard.UnreadableTables), func(t *tampv1.UnreadableTable) bool { return !strings.HasPrefix(t.Name, prefix) })
 		shard.Unmended, _, _ = strings.Cut(shard.Unmended, ":")
 		if chain := shard.Chain; chain.GetTrouble() != "" || len(chain.GetFaults()) > 0 {
@@ -40,7 +46,7 @@ func Confine(node *tampv1.NodeStatus, prefix string) {
 		}
 	}
 	if d := node.Detail; d != nil {
-		d.Backlogs = nil
+		d.Backlogs = slices.DeleteFunc(d.Backlogs, isOthers)
 		for _, f := range d.GetDiagnosis().GetFindings() {
 			f.Text = catalog.ConfineKeeper(f.Text, prefix)
 		}

@@ -7,9 +7,12 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// Pools returns the prefixes that some worker is limited to. If there are any, ask the members again with them,
+// Pools returns the prefixes that some worker is limited to, with the caller's own if it has one. If there are any, ask the members again with them,
 // since only a leader can say which pool a backlog is in.
-func Pools(members []*tampv1.MemberStatus) (pools []string) {
+func Pools(members []*tampv1.MemberStatus, callers string) (pools []string) {
+	if callers != "" {
+		pools = append(pools, callers)
+	}
 	for _, m := range members {
 		for _, w := range m.Status.GetDetail().GetWorkers() {
 			if w.Tables != "" {

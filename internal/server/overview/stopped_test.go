@@ -34,3 +34,27 @@ func TestAClusterIsNotReadyWhileAShardRefusesCallsForWantOfItsStore(t *testing.T
 		}
 	}
 }
+
+func TestALimitedReaderHearsThatNoWorkerTakesItsOwnJobs(t *testing.T) {
+	for pool, warned := range map[string]bool{"ads/": true, "": false} {
+		genesis, all := healthy(3, 1, 3)
+		all[0].Status.Shards[0].ReadyFormats = []string{"f"}
+		all[0].Status.Detail = &tampv1.NodeDetail{Backlogs: []*tampv1.Backlog{{Format: "f", Pool: pool, Runs: 10, Ready: true}}}
+		for _, m := range all {
+			Confine(m.Status, "ads/")
+		}
+		if status, _ := Join(genesis, placement.Initial(genesis), all, ""); (len(status.Warnings) > 0) != warned {
+			t.Errorf("a backlog in the pool %q gives the warnings %q", pool, status.Warnings)
+		}
+	}
+}
+
+func TestATableWhoseJobsNoWorkerTakesIsNotSaidToMerge(t *testing.T) {
+	genesis, all := healthy(3, 1, 3)
+	findings := []*tampv1.Finding{{Kind: tampv1.FindingKind_FINDING_KIND_READY}, {Kind: tampv1.FindingKind_FINDING_KIND_MERGING}}
+	all[0].Status.Detail = &tampv1.NodeDetail{Diagnosis: &tampv1.Diagnosis{Table: &tampv1.Table{}, Findings: findings}}
+	status, _ := Join(genesis, placement.Initial(genesis), all, "t")
+	if found := status.Diagnosis.Findings; len(found) != 1 || found[0].Kind != tampv1.FindingKind_FINDING_KIND_NO_WORKER {
+		t.Errorf("the findings are %v", found)
+	}
+}

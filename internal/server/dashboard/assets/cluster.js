@@ -1,4 +1,4 @@
-import { badge, dim, facts, grid, h, heading, meter, name, prose, tableLink } from "./dom.js";
+import { badge, dim, facts, grid, h, heading, meter, name, partitionName, prose, tableLink } from "./dom.js";
 import { amplification, bytes, clock, count, plural, rate, seconds, share, word } from "./units.js";
 
 const WORKERS_SHOWN = 100;
@@ -158,7 +158,7 @@ export function depth(overview) {
     heading("Deepest cells", "one for each table that is above its target"),
     grid(deep_cells, [
       ["Table", (c) => tableLink(c.table), "wide"],
-      ["Partition", (c) => name(c.partition)],
+      ["Partition", (c) => partitionName(c.partition)],
       ["Window", (c) => String(c.window), "number"],
       ["Runs", (c) => count(c.runs), "number"],
       ["Waiting", (c) => `${count(c.waiting_runs)} / ${count(c.target_runs)}`, "number"],
@@ -189,7 +189,7 @@ export function failing({ jobs, more }) {
     ["Table", (j) => tableLink(j.table)],
     ["Job", (j) => j.job.id, "number"],
     ["State", (j) => badge(jobTones[word(j.state)], word(j.state))],
-    ["Attempts", (j) => j.job.attempt, "number"],
+    ["Failures", (j) => j.failures, "number"],
     ["Worker", (j) => [name(j.worker), " ", dim(name(j.build))]],
     ["Reason", (j) => prose(h("bdi", {}, j.last_failure), j.bad_path !== "" && h("p", { class: "dim" }, j.bad_path)), "wide"],
   ], "None.")];

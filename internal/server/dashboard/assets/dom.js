@@ -54,8 +54,10 @@ export const prose = (...text) => h("div", { class: "prose" }, text);
 export const name = (text) => h("bdi", { class: "name", title: text }, text);
 
 export const linkTo = (place) => "#" + new URLSearchParams(place);
-// A table's name wraps, since long names often differ only at their ends.
+// A table's name and a partition's wrap, since long names often differ only at their ends.
 export const tableLink = (table) => h("a", { class: "table-link", href: linkTo({ table }) }, h("bdi", {}, table));
+
+export const partitionName = (text) => h("bdi", { class: "partition" }, text);
 
 export const meter = (part, whole) =>
   svg("svg", { class: "meter" }, svg("rect", { width: `${whole > 0 ? (100 * part) / whole : 0}%`, height: "100%" }));

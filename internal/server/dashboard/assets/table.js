@@ -1,4 +1,4 @@
-import { badge, dim, facts, grid, h, heading, linkTo, name, notice, svg } from "./dom.js";
+import { badge, dim, facts, grid, h, heading, linkTo, name, notice, partitionName, svg } from "./dom.js";
 import { amplification, bytes, count, plural, seconds, share, word } from "./units.js";
 
 const ROW_PX = 640;
@@ -10,7 +10,7 @@ const findingTones = {
   paused: "warn", throttled: "warn", deep: "warn", "small files": "warn", failing: "warn", merging: "good", ready: "accent", joining: "good", downsampling: "accent", "deleting rows": "accent",
 };
 
-const runStates = { free: "free", merging: "merging", waiting: "waiting for a retry", quarantined: "quarantined", full: "full, so left alone" };
+const runStates = { free: "free", merging: "merging", waiting: "waiting for a worker or a retry", quarantined: "quarantined", full: "full, so left alone" };
 
 const utc = (window) => `${new Date(window * 1000).toISOString().slice(0, 16).replace("T", " ").replace(" 00:00", "")} UTC`;
 
@@ -103,7 +103,7 @@ function picture(place, sketch) {
       dim("Showing ", pager(place, sketch)),
       h("div", { class: "legend" }, Object.entries(runStates).map(([state, text]) => dim(h("i", { class: `run ${state}` }), " ", text)))),
     grid(sketch.cells, [
-      ["Partition", (cell) => (cell.partition ? name(cell.partition) : dim("none"))],
+      ["Partition", (cell) => (cell.partition ? partitionName(cell.partition) : dim("none"))],
       ["Window", (cell) => cell.window, "number"],
       ["Size", (cell) => bytes(cell.bytes), "number"],
       ["Runs", (cell) => count(cell.depth), "number"],
