@@ -64,6 +64,8 @@ type RebuiltFile struct {
 	Obstacle string
 	// Refused is set if AcceptDataLoss alone would not change that.
 	Refused bool
+	// PausedForReplay is set if the file is damaged and not mended. The table's deleting is then paused, so that a replay's uploads stay.
+	PausedForReplay bool
 	// Survivors are the paths of the ancestors that are in the store, and Lost those of the ancestors whose rows are nowhere.
 	Survivors, Lost []string
 	// Damaged are the ancestors that are in the store with other rows than they had. They count as missing.
@@ -89,9 +91,10 @@ type RebuiltFile struct {
 // and the ancestors stay in the store. A file that cannot be rebuilt is no error, so look at the report. Repeating it is safe.
 func (c Cluster) Rebuild(ctx context.Context, o RebuildOptions) (report []RebuiltFile, _ error) {
 	var bad []string
+	damaged := map[string]bool{}
 	if _, err := c.Verify(ctx, VerifyOptions{Tables: []string{o.Table}, Contents: o.Contents, Found: func(f Finding) {
 		if f.Kind == Missing || f.Kind == Damaged {
-			bad = append(bad, f.Path)
+			bad, damaged[f.Path] = append(bad, f.Path), f.Kind == Damaged
 		}
 	}}); err != nil {
 		return nil, err
@@ -131,7 +134,27 @@ func (c Cluster) Rebuild(ctx context.Context, o RebuildOptions) (report []Rebuil
 	for _, job := range jobs {
 		job.deletions, job.spares, job.found, job.standIns = deletions, spares, map[string]*tampv1.File{}, map[string]string{}
 	}
-	return rebuildAll(ctx, jobs)
+	if report, err = rebuildAll(ctx, jobs); err != nil || o.DryRun {
+		return report, err
+	}
+	return report, keepReplays(ctx, jobs, report, damaged)
+}
+
+// keepReplays pauses a table's deleting if a damaged file is left. The sweep spares the uploads of a replay while a file is missing,
+// but it reads no file, so it would delete those that are to mend a damaged one. The report has an item for each job.
+func keepReplays(ctx context.Context, jobs []*rebuild, report []RebuiltFile, damaged map[string]bool) error {
+	waits := func(job *rebuild) bool { return damaged[job.Old.Path] && !job.isMended() }
+	first := slices.IndexFunc(jobs, waits)
+	if first < 0 {
+		return nil
+	}
+	if err := jobs[first].pauseDeleting(ctx); err != nil {
+		return fmt.Errorf(`a replay's uploads would be deleted, so first have an admin run "tamp pause %s --deleting": %w`, jobs[first].Table, err)
+	}
+	for i, job := range jobs {
+		report[i].PausedForReplay = waits(job)
+	}
+	return nil
 }
 
 // rebuildAll makes the exact rebuilds first, since the others must leave out the rows of those. After an error, it reports only the files that it has mended.

@@ -5,9 +5,11 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/tableops"
 )
@@ -96,5 +98,55 @@ func TestAReplayOfRemovedRowsIsNoDuplicate(t *testing.T) {
 	must(startCluster().RemoveFile(t.Context(), tableops.RemoveOptions{Table: table, Path: file.Path}))
 	if _, err := send(); !client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_SEQUENCE_USED) {
 		t.Errorf("the replay hears %v", err)
+	}
+}
+
+func TestARebuildKeepsTheSweepFromTheReplayOfADamagedFile(t *testing.T) {
+	table, c := newMergedTable(t, newestWins, 0), startCluster().Client
+	must(c.AlterTable(t.Context(), &tampv1.AlterTableRequest{Table: table, DeletingPaused: new(false)}))
+	file := write(t, table, "a=1")
+	data := bytesOf(t, file)
+	data[3] ^= 1
+	overwrite(t, file.Path, data)
+	options := tableops.RebuildOptions{Table: table, Contents: true}
+	if got := must(startCluster().Rebuild(t.Context(), options))[0]; got.New != nil || !must(c.GetTable(t.Context(), table)).DeletingPaused {
+		t.Fatalf("the sweep would take a replay, and the rebuild reports %+v", got)
+	}
+	replay(t, table, "a=1")
+	must(startCluster().Rebuild(t.Context(), options))
+	requireRows(t, table, "a=1")
+}
+
+// The replay lies in the folder of an incarnation between the lost file's and the present one, as after a takeover that left it out.
+func TestARebuildFindsAReplayInTheFolderOfAnotherIncarnation(t *testing.T) {
+	table := newMergedTable(t, newestWins, 0)
+	file := write(t, table, "a=1")
+	parts := strings.Split(file.Path, "/")
+	parts[1] = "0badcafe"
+	overwrite(t, strings.Join(parts, "/"), bytesOf(t, file))
+	lose(file)
+	requireRebuilt(t, table, 1)
+}
+
+func TestRemovingALostFileAsksIfItsInputsAreInPacksOrWerePutBack(t *testing.T) {
+	ownCluster(t, wire.ReleaseLevel, hasty())
+	putBack, packed := newMergedTable(t, newestWins, 0), newMergedTable(t, newestWins, 0)
+	must(startCluster().Client.AlterTable(t.Context(), &tampv1.AlterTableRequest{Table: packed, Packs: new(true)}))
+	input := write(t, putBack, "a=1")
+	data := bytesOf(t, input)
+	write(t, putBack, "a=2")
+	rewriteAll(t, putBack)
+	collect(t, putBack)
+	overwrite(t, input.Path, data)
+	leavePack(t, packed, []string{"a=1"}, []string{"a=2"})
+	write(t, packed, "a=1")
+	write(t, packed, "a=2")
+	rewriteAll(t, packed)
+	for _, table := range []string{putBack, packed} {
+		file := liveFiles(t, table)[0]
+		lose(file)
+		if _, err := startCluster().RemoveFile(t.Context(), tableops.RemoveOptions{Table: table, Path: file.Path}); err == nil || !strings.Contains(err.Error(), "may have been merged from those") {
+			t.Errorf("the removal from %s gives %v", table, err)
+		}
 	}
 }

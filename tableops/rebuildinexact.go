@@ -89,12 +89,21 @@ func (r *rebuild) settle(ctx context.Context, deletionNumbers []uint64) error {
 // keepAncestors comes before a result that may lack rows is taken. The collector would otherwise find that result sound, and delete
 // the files that may have those rows.
 func (r *rebuild) keepAncestors(ctx context.Context) error {
-	ctx, cancel := r.conn.Bound(ctx)
-	defer cancel()
-	if _, err := r.conn.AlterTable(ctx, &tampv1.AlterTableRequest{Table: r.Table, DeletingPaused: new(true)}); err != nil {
+	if err := r.pauseDeleting(ctx); err != nil {
 		return fmt.Errorf("only an admin may accept a loss, and deleting must first be paused to keep the ancestors: %w", err)
 	}
 	return nil
+}
+
+// pauseDeleting needs an admin, unless deleting is paused already.
+func (r *rebuild) pauseDeleting(ctx context.Context) error {
+	ctx, cancel := r.conn.Bound(ctx)
+	defer cancel()
+	now, err := r.conn.GetTable(ctx, r.Table)
+	if err == nil && !now.DeletingPaused {
+		_, err = r.conn.AlterTable(ctx, &tampv1.AlterTableRequest{Table: r.Table, DeletingPaused: new(true)})
+	}
+	return err
 }
 
 func (m *remnant) refuse(format string, args ...any) {

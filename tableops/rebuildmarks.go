@@ -80,7 +80,7 @@ func (r *rebuild) findByMarks(ctx context.Context, plan ancestry.Plan) error {
 	if len(marks) == 0 {
 		return nil
 	}
-	near, err := r.spares.near(ctx, r.Old.Path)
+	near, err := r.spares.find(ctx)
 	if err != nil {
 		return err
 	}

@@ -2,9 +2,6 @@ package tableops
 
 import (
 	"context"
-	"errors"
-	"io"
-	"io/fs"
 	"path"
 	"sync"
 
@@ -36,7 +33,7 @@ func (s *spares) inPacks(ctx context.Context, folder string) (files []string, _ 
 	group.SetLimit(parallelInspections)
 	for _, object := range packs {
 		group.Go(func() error {
-			inside, err := s.readIndex(ctx, root, object)
+			inside, err := packname.ReadIndex(ctx, s.store, root, object)
 			mu.Lock()
 			defer mu.Unlock()
 			for _, file := range inside {
@@ -49,22 +46,4 @@ func (s *spares) inPacks(ctx context.Context, folder string) (files []string, _ 
 	}
 	err = group.Wait()
 	return files, err
-}
-
-func (s *spares) readIndex(ctx context.Context, root, object string) ([]string, error) {
-	pack, isPack := packname.ParsePath(root, object)
-	if !isPack {
-		return nil, nil
-	}
-	length := int64(min(pack.Bytes, pack.Files*packname.MaxLineBytes))
-	body, err := s.store.Get(ctx, object, int64(pack.Bytes)-length, length)
-	var end []byte
-	if err == nil {
-		defer body.Close()
-		end, err = io.ReadAll(body)
-	}
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return nil, nil
-	}
-	return pack.PathsIn(root, end), err
 }

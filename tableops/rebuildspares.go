@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 	"iter"
 	"path"
 	"slices"
@@ -37,13 +38,13 @@ const (
 
 // spares finds those of one table.
 type spares struct {
-	conn     *connection
-	store    *s3store.Store
-	table    *tampv1.Table
-	byFolder map[string][]string
-	// Writers now upload to this folder, which is another than the lost files' after a recovery.
-	present string
-	sizes   map[string]uint64
+	conn  *connection
+	store *s3store.Store
+	table *tampv1.Table
+	// all has them by rising token, once listed is set.
+	all    []string
+	listed bool
+	sizes  map[string]uint64
 	// byMark has the spares that were read whole, which are marked.
 	byMark map[uint32]*tampv1.File
 	marked map[string]bool
@@ -55,32 +56,32 @@ func newSpares(conn *connection, store *s3store.Store, table *tampv1.Table) *spa
 	return &spares{conn: conn, store: store, table: table, sizes: map[string]uint64{}, byMark: map[uint32]*tampv1.File{}, marked: map[string]bool{}}
 }
 
-// near returns the spares that are beside a file or among the present uploads, by rising token.
-func (s *spares) near(ctx context.Context, file string) (found []string, _ error) {
-	if s.byFolder == nil {
-		ingest, err := s.conn.beginCopy(ctx, s.table.Spec.Name)
+// find returns the spares by rising token. Each recovery gives a table a new folder, and a replay may have come between any two.
+func (s *spares) find(ctx context.Context) ([]string, error) {
+	root := s.conn.Node.GetSettings().GetRoot()
+	for after := ""; !s.listed; {
+		page, err := s.store.List(ctx, root+"/", after)
 		if err != nil {
 			return nil, err
 		}
-		s.byFolder, s.present = map[string][]string{}, path.Dir(ingest.Path("any"))
-		ingest.Close()
-	}
-	folders := []string{s.present}
-	if s.tokenOf(file) != 0 && path.Dir(file) != s.present {
-		folders = append(folders, path.Dir(file))
-	}
-	for _, folder := range folders {
-		if _, listed := s.byFolder[folder]; !listed {
+		if s.listed = len(page) == 0; s.listed {
+			slices.SortFunc(s.all, s.byToken)
+			break
+		}
+		incarnation, _, isFolder := strings.Cut(strings.TrimPrefix(page[0].Path, root+"/"), "/")
+		if after = page[0].Path; !isFolder {
+			continue
+		}
+		after = root + "/" + incarnation + "0" // That is the next character after a slash.
+		if folder := fmt.Sprintf("%s/%s/%d", root, incarnation, s.table.Id); s.tokenOf(folder+"/1-0") != 0 {
 			paths, err := s.list(ctx, folder)
 			if err != nil {
 				return nil, err
 			}
-			s.byFolder[folder] = paths
+			s.all = append(s.all, paths...)
 		}
-		found = append(found, s.byFolder[folder]...)
 	}
-	slices.SortFunc(found, s.byToken)
-	return found, nil
+	return slices.Clone(s.all), nil
 }
 
 func (s *spares) list(ctx context.Context, folder string) ([]string, error) {
@@ -136,7 +137,7 @@ func (s *search) trySpares(ctx context.Context, plan ancestry.Plan) {
 		return
 	}
 	var near []string
-	if near, s.err = s.spares.near(ctx, s.Old.Path); s.err != nil {
+	if near, s.err = s.spares.find(ctx); s.err != nil {
 		return
 	}
 	if len(plan.Opened) > 0 {

@@ -116,6 +116,8 @@ func printLosses(w io.Writer, p *recoverplan.Plan) {
 	s, files, point := section{heading: "What is lost"}, p.Files(), p.RecoveryPoint()
 	restores := slices.ContainsFunc(p.Shards, (*tampv1.ShardTakeover).GetRestoring)
 	switch {
+	case p.IsPast() && !slices.ContainsFunc(p.Shards, func(s *tampv1.ShardTakeover) bool { return s.Head != "" }):
+		s.add("In every table, for good: all that was committed after that state. An earlier release wrote this store, and saved only backups.")
 	case p.IsPast():
 		s.add("In every table: all that was committed after that state. The last state is first kept as a backup, so another restore can undo this one.")
 	case restores && !point.IsZero():
@@ -126,6 +128,13 @@ func printLosses(w io.Writer, p *recoverplan.Plan) {
 		s.add("In any table: the commits that only the lost disks had. The store has all but about the last 10 s before the loss, if it was in reach.")
 	case p.Adopts():
 		s.add("This cluster's changes that the store's history lacks, such as drops and settings. They are named afterwards, for you to repeat.")
+	}
+	if n := files.Total.UnsalvageableIngests; n > 0 {
+		s.add("%s that this cluster acknowledged, and that cannot be salvaged: replacements of cells, writes whose uploads are gone, and any that there was no room to remember, "+
+			"whose rows are not counted below. Their writers must repeat them.", words.Plural(n, "write"))
+	}
+	if files.Total.LeftOutIngests > 0 {
+		s.add("Any write to salvage that its table can no longer take, as after other writes to a newest-wins table. The salvage then stops there, and says what to do.")
 	}
 	var later []string
 	for _, shard := range p.Shards {
@@ -165,7 +174,7 @@ func printLosses(w io.Writer, p *recoverplan.Plan) {
 	}
 	if len(s.points) == 0 {
 		s.add("Nothing.")
-	} else if p.Store != nil && files.MissingFiles+files.GivenUpBefore == 0 {
+	} else if p.Store != nil && files.MissingFiles+files.GivenUpBefore+files.Total.UnsalvageableIngests == 0 {
 		s.add("No file is missing from the store, of %s.", words.Count(files.Files))
 	}
 	s.print(w)
@@ -202,7 +211,7 @@ func printTableLosses(w io.Writer, files *tampv1.StoreCheck) {
 		g.row(fmt.Sprintf("(all %s)", words.Count(all)), recoverplan.MissingFiles(files.Total), recoverplan.RowsAtRisk(files.Total), outlookOf(files.Total))
 	}
 	_ = g.flush() // As with every other line, a failure to print is not a failure to recover.
-	if recoverplan.RowsAtRisk(files.Total) > 0 {
+	if recoverplan.RowsAtRisk(files.Total) > files.Total.LeftOutRows {
 		fmt.Fprintln(w, "A table that lacks a file cannot be read until the file is put back, replayed, rebuilt or removed. This command removes none.")
 	}
 	fmt.Fprintln(w)
@@ -216,8 +225,9 @@ func outlookOf(t *tampv1.TableLoss) string {
 		}
 	}
 	say(t.LeftOutIngests, "write", "to salvage")
+	say(t.UnsalvageableIngests, "write", "that cannot be salvaged")
 	say(t.RebuildableFiles, "file", "to rebuild")
-	say(t.PartialFiles, "file", "with only some inputs left")
+	say(t.PartialFiles, "file", "that may be only partly rebuilt")
 	say(t.UntracedFiles, "file", "whose inputs have not been looked for")
 	say(t.LostFiles, "file", "lost")
 	for _, in := range t.Replays {

@@ -191,6 +191,9 @@ func printRebuilt(out *console, table string, f tableops.RebuiltFile) {
 		}
 		say(`  If you have a copy, see "tamp table replace-file". If its rows are nowhere else, "tamp table remove-file" gives them up.`)
 	}
+	if f.PausedForReplay {
+		say(`  Deleting is paused, so that the uploads of a replay stay. Once the file is mended, run "tamp resume %s --deleting".`, table)
+	}
 }
 
 func sayPaused(say func(format string, args ...any), table string) {

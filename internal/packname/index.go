@@ -2,6 +2,10 @@ package packname
 
 import (
 	"bytes"
+	"context"
+	"errors"
+	"io"
+	"io/fs"
 	"path"
 	"strconv"
 	"strings"
@@ -51,4 +55,23 @@ func (p Pack) PathsIn(root string, end []byte) []string {
 		return nil
 	}
 	return paths
+}
+
+// ReadIndex returns the paths of the files in an object. It returns none unless that is a pack, and is in the store with a sound index.
+func ReadIndex(ctx context.Context, store Getter, root, object string) ([]string, error) {
+	pack, isPack := ParsePath(root, object)
+	if !isPack {
+		return nil, nil
+	}
+	length := int64(min(pack.Bytes, pack.Files*MaxLineBytes))
+	body, err := store.Get(ctx, object, int64(pack.Bytes)-length, length)
+	var end []byte
+	if err == nil {
+		defer body.Close()
+		end, err = io.ReadAll(body)
+	}
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return nil, nil
+	}
+	return pack.PathsIn(root, end), err
 }

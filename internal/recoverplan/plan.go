@@ -104,6 +104,9 @@ func (p *Plan) Code() string {
 	for _, s := range takeover.Accept(p.Shards).Shards {
 		facts = append(facts, s.Shard, s.Adopts, s.Head, s.CommitsGivenUp, s.UnreadStore, s.RolledBack, s.Files.MissingSum)
 	}
+	if n := p.Files().Total.UnsalvageableIngests; n > 0 {
+		facts = append(facts, n)
+	}
 	return CodeOf(facts...)
 }
 
@@ -170,9 +173,9 @@ func sumOf(shards []*tampv1.ShardTakeover) *tampv1.StoreCheck {
 	return sum
 }
 
-// RowsAtRisk returns how many rows are in missing files that are not known to be rebuildable.
+// RowsAtRisk returns how many rows are in missing files that are not known to be rebuildable, or wait for a salvage.
 func RowsAtRisk(loss *tampv1.TableLoss) uint64 {
-	return loss.GetLostRows() + loss.GetPartialRows() + loss.GetUntracedRows()
+	return loss.GetLostRows() + loss.GetPartialRows() + loss.GetUntracedRows() + loss.GetLeftOutRows()
 }
 
 // MissingFiles returns how many of a table's files the store lacks.

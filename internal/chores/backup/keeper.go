@@ -55,6 +55,7 @@ type view struct {
 	store    *tampv1.Store
 	// open is set while the shard may make and end backups.
 	open, hasFiles bool
+	level          uint32
 }
 
 // Chores returns the chores of one replica of a shard. A cluster without a store has none.
@@ -88,7 +89,7 @@ func (k *keeper) chore(name string, tasks ...func(context.Context, view) error) 
 
 func (k *keeper) into(v *view) func(*catalog.Reader) {
 	return func(c *catalog.Reader) {
-		*v = view{c.Backups(), c.Settings(), ChainOf(k.genesis, c), c.ChainStore(), c.Chain().MayDelete(), c.HasFiles()}
+		*v = view{c.Backups(), c.Settings(), ChainOf(k.genesis, c), c.ChainStore(), c.Chain().MayDelete(), c.HasFiles(), c.Level()}
 	}
 }
 

@@ -66,7 +66,7 @@ func (s *scheduler) expire(ctx context.Context, v view) error {
 	if v.Backups == s.counted && v.settings == s.countedWith {
 		return nil
 	}
-	past := catalog.PastTheCount(v.Backups, v.settings, v.chain)
+	past := catalog.PastTheCount(v.Backups, v.settings, v.chain, v.level)
 	if len(past) == 0 {
 		s.counted, s.countedWith = v.Backups, v.settings
 		return nil

@@ -4,8 +4,11 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"maps"
+	"slices"
 
 	"github.com/quarrystone/tamp/internal/chores/collector"
+	"github.com/quarrystone/tamp/internal/core/ancestry"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/fileset"
 	"github.com/quarrystone/tamp/internal/core/table"
@@ -54,11 +57,13 @@ type lack struct {
 	// The store that the shard is leaving, or nil. If compare is set, it is searched for every file.
 	leaving *tampv1.Store
 	compare bool
+	// The tables, if live and kept are theirs.
+	images iter.Seq[*table.Image]
 }
 
 // lackOfTables returns the files of some tables that a roll call has not found.
 func lackOfTables(roll *fileset.Set, images iter.Seq[*table.Image]) lack {
-	return lack{live: roll.Unticked(filesOf(images, (*table.Image).LiveSizes)), kept: roll.Unticked(filesOf(images, (*table.Image).KeptSizes))}
+	return lack{live: roll.Unticked(filesOf(images, (*table.Image).LiveSizes)), kept: roll.Unticked(filesOf(images, (*table.Image).KeptSizes)), images: images}
 }
 
 // noteLack adds a lack to the check of a store.
@@ -118,7 +123,42 @@ func (o Operator) lookInStoreLeft(ctx context.Context, check *tampv1.StoreCheck,
 		return nil, old.cannotRead(err)
 	}
 	lost := setOf(roll.Unticked(missing))
-	return func(path string, bytes uint64) bool { return !lost.Has(path, bytes) }, nil
+	if l.compare && l.images != nil {
+		err = o.noteCopyableAncestors(ctx, check, at, old, l.images, lost)
+	}
+	return func(path string, bytes uint64) bool { return !lost.Has(path, bytes) }, err
+}
+
+// noteCopyableAncestors is for the files that neither store has. It notes those of their ancestors that a rebuild needs, and that only
+// the old store has.
+func (o Operator) noteCopyableAncestors(ctx context.Context, check *tampv1.StoreCheck, at, old place, images iter.Seq[*table.Image], lost *fileset.Set) error {
+	var files []missingFile
+	tracer := tracer{ancestors: map[string]bool{}}
+	for image := range images {
+		files = append(files, tracer.trace(image, lost).files...)
+	}
+	ancestors := slices.Sorted(maps.Keys(tracer.ancestors))
+	inNew, err := collector.Sizes(ctx, o.Env, at.store, ancestors)
+	if err != nil {
+		return at.cannotRead(err)
+	}
+	inOld, err := collector.Sizes(ctx, o.Env, old.store, slices.DeleteFunc(ancestors, func(path string) bool { return inNew[path] > 0 }))
+	if err != nil {
+		return old.cannotRead(err)
+	}
+	isIn := func(sizes map[string]int64, path string) bool { return sizes[path] > 0 }
+	for _, file := range files {
+		if ancestry.Of(file.path, file.trace, ancestry.Plain, func(path string) bool { return isIn(inNew, path) }).IsWhole() {
+			continue
+		}
+		plan := ancestry.Of(file.path, file.trace, ancestry.Plain, func(path string) bool { return isIn(inNew, path) || isIn(inOld, path) })
+		for _, path := range slices.Concat(plan.Inputs, plan.SetAside) {
+			if isIn(inOld, path) {
+				noteCopyable(check, path)
+			}
+		}
+	}
+	return nil
 }
 
 // reach opens the same chain in a store that may be gone for good, and reports whether that answers.

@@ -97,6 +97,22 @@ func TestAllowMissingGivesUpNothingThatTheOldStoreHas(t *testing.T) {
 	}
 }
 
+func TestAllowMissingLeavesNoAncestorOfALostFileBehind(t *testing.T) {
+	t.Parallel()
+	inEstate(t, func(e *estate) {
+		table := e.tableIn(1)
+		inputs := table.Ingest(2)
+		output := table.Merge()
+		lose(e.old, output)
+		time.Sleep(aMoment)
+		e.other.Mount(e.old.Copy())
+		copyIt := lose(e.other, inputs[0])
+		wantRefusal(e.T, e.moveWith(&tampv1.ConfigureRequest{AllowMissing: true}), inputs[0]+", which "+onebox.Endpoint+" still has")
+		copyIt()
+		must(e.T, e.moveWith(&tampv1.ConfigureRequest{AllowMissing: true}))
+	})
+}
+
 func TestAllowMissingGivesUpNoBackupThatTheOldStoreHas(t *testing.T) {
 	t.Parallel()
 	inEstate(t, func(e *estate) {

@@ -1,10 +1,13 @@
 package takeover
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"maps"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrystone/tamp/internal/chores/collector"
 	"github.com/quarrystone/tamp/internal/core/ancestry"
@@ -124,23 +127,41 @@ func (p *plan) addLeftOut(ctx context.Context, s *shardPlan, state *catalog.Read
 		return err
 	}
 	own, err := p.CheckStore(ctx, &tampv1.CheckStoreRequest{Shard: s.shard, Store: p.target.location, Adopting: append([]byte{}, marks...), Forecast: true})
-	check, unlisted := s.report.Files, own.GetTotal().GetLeftOutIngests()
+	check := s.report.Files
+	// The shard's total also has the tables that it has not listed.
+	total := cmp.Or(proto.CloneOf(check.Total), &tampv1.TableLoss{})
 	for _, loss := range own.GetTables() {
 		noteLoss(check, loss)
-		unlisted -= loss.LeftOutIngests
 	}
-	if unlisted > 0 {
-		check.Total.LeftOutIngests, check.UnlistedTables = check.Total.LeftOutIngests+unlisted, check.UnlistedTables+own.GetUnlistedTables()
+	if own.GetTotal() != nil {
+		AddLoss(total, own.GetTotal())
+		check.Total, check.UnlistedTables = total, check.UnlistedTables+own.GetUnlistedTables()
 	}
 	return err
 }
 
-func noteLeftOut(check *tampv1.StoreCheck, lists []*wire.LostIngests) {
+// noteLeftOut counts all the rows of some lists as at risk. Whether a salvage can commit an ingest depends on the adopted table, and
+// only the shard that has adopted it can judge that. So this sets apart just those that no table could take.
+func noteLeftOut(check *tampv1.StoreCheck, lists []*wire.LostIngests, unlisted uint64, lacksUpload func(*wire.Ingest) bool) {
 	for _, list := range lists {
-		noteLoss(check, &tampv1.TableLoss{Table: list.GetSpec().GetName(), LeftOutIngests: uint64(len(list.GetIngests()))})
+		loss := &tampv1.TableLoss{Table: list.GetSpec().GetName()}
+		for _, in := range list.GetIngests() {
+			if loss.LeftOutRows += catalog.RowsOf(in); in.Replaced != nil || lacksUpload(in) {
+				loss.UnsalvageableIngests++
+			} else {
+				loss.LeftOutIngests++
+			}
+		}
+		noteLoss(check, loss)
+	}
+	if unlisted > 0 {
+		check.Total = cmp.Or(check.Total, &tampv1.TableLoss{})
+		check.Total.UnsalvageableIngests += unlisted
 	}
 }
 
+// noteLoss lists a table if there is room. Otherwise it takes the place of one for which a rebuild can do less, since
+// "tamp recover" rebuilds the tables that are listed, and then asks again.
 func noteLoss(check *tampv1.StoreCheck, loss *tampv1.TableLoss) {
 	if check.Total == nil {
 		check.Total = &tampv1.TableLoss{}
@@ -153,7 +174,21 @@ func noteLoss(check *tampv1.StoreCheck, loss *tampv1.TableLoss) {
 		check.Tables = append(check.Tables, loss)
 	default:
 		check.UnlistedTables++
+		if i := slices.IndexFunc(check.Tables, func(listed *tampv1.TableLoss) bool { return hopeOf(listed) < hopeOf(loss) }); i >= 0 {
+			check.Tables[i] = loss
+		}
 	}
+}
+
+// hopeOf ranks tables by how likely a rebuild is to mend one of their files.
+func hopeOf(loss *tampv1.TableLoss) int {
+	switch {
+	case loss.RebuildableFiles > 0:
+		return 2
+	case loss.PartialFiles+loss.UntracedFiles > 0:
+		return 1
+	}
+	return 0
 }
 
 // AddLoss adds the counts of one loss to those of another.
@@ -166,6 +201,8 @@ func AddLoss(to, loss *tampv1.TableLoss) {
 	to.UntracedFiles += loss.GetUntracedFiles()
 	to.UntracedRows += loss.GetUntracedRows()
 	to.LeftOutIngests += loss.GetLeftOutIngests()
+	to.UnsalvageableIngests += loss.GetUnsalvageableIngests()
+	to.LeftOutRows += loss.GetLeftOutRows()
 }
 
 // tablesSince names the tables that the head has and a past state lacks.

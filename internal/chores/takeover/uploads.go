@@ -84,7 +84,7 @@ func (o Operator) checkUploadsLostTo(ctx context.Context, shard chores.Shard, re
 		return nil, refusef("the request's adopting cannot be read: %v", err)
 	}
 	if req.GetForecast() {
-		return check, shard.Read(ctx, func(c *catalog.Reader) { noteLeftOut(check, c.IngestsLostTo(marks)) })
+		return check, o.forecastLeftOut(ctx, check, shard, marks, at)
 	}
 	var uploads iter.Seq2[string, uint64]
 	var leaving *tampv1.Store
@@ -92,4 +92,25 @@ func (o Operator) checkUploadsLostTo(ctx context.Context, shard chores.Shard, re
 		return nil, err
 	}
 	return check, o.noteMissingOfSalvage(ctx, check, uploads, leaving, at)
+}
+
+func (o Operator) forecastLeftOut(ctx context.Context, check *tampv1.StoreCheck, shard chores.Shard, marks *wire.Unsettled, at place) error {
+	var lists []*wire.LostIngests
+	var unlisted uint64
+	if err := shard.Read(ctx, func(c *catalog.Reader) { lists, unlisted = c.IngestsLostTo(marks) }); err != nil {
+		return err
+	}
+	missing, err := o.missingOfSalvage(ctx, catalog.UploadsOf(at.Root, lists), nil, at)
+	if err != nil {
+		return at.cannotRead(err)
+	}
+	noteLeftOut(check, lists, unlisted, func(in *wire.Ingest) bool {
+		for name := range catalog.EachUpload(in) {
+			if _, lacks := missing[catalog.PathOf(at.Root, in, name)]; lacks {
+				return true
+			}
+		}
+		return false
+	})
+	return nil
 }

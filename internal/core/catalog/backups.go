@@ -122,7 +122,7 @@ func (ap *applier) takeBackupStep(step *wire.BackupStep) *wire.Outcome {
 	case wire.BackupStep_KIND_LACK:
 		ap.markLacking(step)
 	case wire.BackupStep_KIND_EXPIRE:
-		for _, h := range PastTheCount(b, ap.Settings(), step.Cluster) {
+		for _, h := range PastTheCount(b, ap.Settings(), step.Cluster, ap.Level()) {
 			ap.endBackup(h, wire.BackupState_BACKUP_STATE_EXPIRED)
 		}
 	case wire.BackupStep_KIND_UNKEEP:
@@ -243,11 +243,15 @@ func (ap *applier) endBackup(h *wire.BackupHold, state wire.BackupState) {
 
 // PastTheCount returns the backups of a chain's register that expire now. Expiry is by count, so that no clock can take
 // the last good ones. Those that another cluster made, before there were chains, stay until they are deleted.
-func PastTheCount(b *wire.Backups, settings *tampv1.Settings, chain uint64) (past []*wire.BackupHold) {
+// From level 6, those from before a recovery stay as long as its own backup, since they may have the rows that are found to be missing.
+func PastTheCount(b *wire.Backups, settings *tampv1.Settings, chain uint64, level uint32) (past []*wire.BackupHold) {
 	var newer, newerEpochs uint32
 	for _, h := range slices.Backward(BackupsIn(b, wire.BackupState_BACKUP_STATE_COMPLETE)) {
 		if h.OldLayout && h.Cluster != chain {
 			continue
+		}
+		if IsOfRecovery(h) && level >= wire.Level6 {
+			break
 		}
 		if (newer >= settings.GetBackupsKept() || h.Epoch && newerEpochs >= maxEpochBackups) && h.Uses.SizeVT() == 0 && !IsOfRecovery(h) {
 			past = append(past, h)

@@ -25,13 +25,12 @@ var salvage = registerRecord[wire.Salvage]("salvage", nil)
 func (ap *applier) inheritLost(local *Catalog) {
 	had, brought, u := salvage.get(ap.parts), salvage.get(local.state.parts), unsettled.of(local.state.parts)
 	ingests := u.ingests.unpacked()
-	shared := u.sharedWith(ap.history.epochsInALink())
+	tail, unlisted := u.lostTo(ap.history.epochsInALink())
 	// Other copies of the shard may be compared with this history later, when its epoch has ended.
 	unsettled.of(ap.parts).epochs = ap.history.epochsInALink()
-	tail := ingests[ingests.after(shared):]
 	next := &wire.Salvage{
 		Lists: slices.Clone(had.GetLists()), LastNumber: had.GetLastNumber(),
-		Unlisted: max(had.GetUnlisted(), brought.GetUnlisted()) + u.count - shared - uint64(len(tail)),
+		Unlisted: max(had.GetUnlisted(), brought.GetUnlisted()) + unlisted,
 	}
 	past, contested, bytes := ap.history.pastIngests(), ap.inheritKeys(local), 0
 	for _, list := range next.Lists {

@@ -101,7 +101,7 @@ func (lb *leaseBook) storeMayHaveMoved() bool {
 
 // LostUploads yields the path and the size of each file that waits for a salvage. Any goroutine may use it.
 func (rd *Reader) LostUploads() iter.Seq2[string, uint64] {
-	return uploadsOf(rd.Settings().GetRoot(), salvage.get(rd.parts).GetLists())
+	return UploadsOf(rd.Settings().GetRoot(), salvage.get(rd.parts).GetLists())
 }
 
 // IngestMarks is for a state that a link ends with. It has what UploadsLostTo needs of that.
@@ -111,17 +111,18 @@ func (rd *Reader) IngestMarks() *wire.Unsettled {
 
 // UploadsLostTo is LostUploads with those that the adoption of another state would add.
 func (rd *Reader) UploadsLostTo(marks *wire.Unsettled) iter.Seq2[string, uint64] {
-	return uploadsOf(rd.Settings().GetRoot(), rd.IngestsLostTo(marks))
+	lists, _ := rd.IngestsLostTo(marks)
+	return UploadsOf(rd.Settings().GetRoot(), lists)
 }
 
-// IngestsLostTo returns the ingests of those uploads, by table.
-func (rd *Reader) IngestsLostTo(marks *wire.Unsettled) []*wire.LostIngests {
-	u := unsettled.of(rd.parts)
-	ingests := u.ingests.unpacked()
-	return slices.Concat(salvage.get(rd.parts).GetLists(), rd.tables.byTable(ingests[ingests.after(u.sharedWith(marks.GetEpochs())):]))
+// IngestsLostTo returns the ingests of those uploads, by table. It also counts those that there was no room to remember.
+func (rd *Reader) IngestsLostTo(marks *wire.Unsettled) (lists []*wire.LostIngests, unlisted uint64) {
+	tail, unlisted := unsettled.of(rd.parts).lostTo(marks.GetEpochs())
+	return slices.Concat(salvage.get(rd.parts).GetLists(), rd.tables.byTable(tail)), unlisted
 }
 
-func uploadsOf(root string, lists []*wire.LostIngests) iter.Seq2[string, uint64] {
+// UploadsOf yields the path and the size of each file of some lists.
+func UploadsOf(root string, lists []*wire.LostIngests) iter.Seq2[string, uint64] {
 	return func(yield func(string, uint64) bool) {
 		for _, list := range lists {
 			for _, in := range list.GetIngests() {

@@ -53,6 +53,9 @@ func EachUpload(in *wire.Ingest) func(yield func(name string, bytes uint64) bool
 	}
 }
 
+// RowsOf counts an ingest's rows.
+func RowsOf(in *wire.Ingest) uint64 { return sumRuns(string(in.GetRuns())).Rows }
+
 // PathOf returns the path of one of an ingest's files.
 func PathOf(root string, in *wire.Ingest, name string) string {
 	return table.Folder{Root: root, TableID: TableID(in.GetTable())}.Path(Origin{Incarnation: in.GetIncarnation(), Counter: in.GetCounter()}, name)

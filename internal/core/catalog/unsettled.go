@@ -173,3 +173,10 @@ func (u *unsettledIngests) sharedWith(theirs []*wire.IngestsOfEpoch) uint64 {
 	}
 	return shared
 }
+
+// lostTo returns the ingests that the head of a chain may lack, and counts those of them that there was no room to remember.
+func (u *unsettledIngests) lostTo(theirs []*wire.IngestsOfEpoch) (remembered []*wire.Ingest, others uint64) {
+	ingests, shared := u.ingests.unpacked(), u.sharedWith(theirs)
+	remembered = ingests[ingests.after(shared):]
+	return remembered, u.count - shared - uint64(len(remembered))
+}

@@ -283,13 +283,15 @@ func (v view) fresh() bool { return !v.confirmed.over() && time.Since(v.confirme
 func (k *Keyring) find(ctx context.Context, sum digest, r rule) (view, error) {
 	asked, needsFresh := time.Now(), r.needsFreshList()
 	v := k.view(sum)
-	if v.holder == nil {
+	// A suspension may just have ended, as a credential that is not listed may just have been made.
+	mayBeNew := v.holder == nil || errors.Is(context.Cause(v.holder.ctx), errSuspended)
+	if mayBeNew {
 		defer k.strangers.Add(-1)
 		if k.strangers.Add(1) > maxStrangers {
 			return v, errUnconfirmed
 		}
 	}
-	if v.holder == nil || (needsFresh && !v.fresh() || v.unleased && r.administers()) && !v.holder.over() {
+	if mayBeNew || (needsFresh && !v.fresh() || v.unleased && r.administers()) && !v.holder.over() {
 		select {
 		case k.hurry <- struct{}{}:
 		default:

@@ -212,8 +212,8 @@ func TestASuspendedCredentialWaitsAndIsNotRefused(t *testing.T) {
 		if !errors.Is(context.Cause(session), errSuspended) {
 			t.Errorf("the session: %v", context.Cause(session))
 		}
+		// It works as soon as its resuming has been acknowledged.
 		c.set(false, listOf(4, false))
-		time.Sleep(refreshEvery + minRefreshGap)
 		enter("a", admins, nil)
 	})
 }

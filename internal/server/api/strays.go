@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/packname"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -14,12 +16,14 @@ import (
 )
 
 const (
-	straysNamed  = 10
-	straysJudged = 2000
+	straysNamed       = 10
+	straysJudged      = 2000
+	indexesReadAtOnce = 32
 )
 
 // checkNoStrayInputs refuses to remove a file whose inputs may be in the store although the catalog has deleted them, as
-// after a rollback of the store. Any unknown object of the table with an earlier token may be one.
+// after a rollback of the store, or in a pack that other files keep, or if an operator has put them back.
+// Any file of the table that the catalog does not list, and that has an earlier token, may be one.
 func (s *Service) checkNoStrayInputs(ctx context.Context, req *tampv1.AlterTableRequest, located *wire.FoundInputs) error {
 	if isGone := located != nil && located.Position == 0; req.Remove == nil || req.Remove.Force || isGone {
 		return nil
@@ -37,18 +41,18 @@ func (s *Service) checkNoStrayInputs(ctx context.Context, req *tampv1.AlterTable
 	if err != nil || !isOwn || settings.GetStore().GetEndpoint() == "" || nothingHasLeft {
 		return err
 	}
-	strays, err := s.findStrays(ctx, settings, file)
+	strays, err := s.findStrays(ctx, settings, table, file)
 	if err != nil {
 		return conflict("%q is kept, because the store cannot be searched for the files that it was merged from. Try again, or force its removal: %v", path, err)
 	}
 	if len(strays) > 0 {
 		return conflict("%q is kept, because the store has %d earlier files of the table that Tamp no longer knows, and it may have been merged from those (they start with %q). "+
-			`They may be the last copy of its rows, so save those first: see "Rebuilding a file" in docs/data.md`, path, len(strays), strays[:min(len(strays), straysNamed)])
+			`They may be the last copy of its rows, so first run "tamp table rebuild %s", and see "Rebuilding a file" in docs/data.md`, path, len(strays), strays[:min(len(strays), straysNamed)], req.Table)
 	}
 	return nil
 }
 
-func (s *Service) findStrays(ctx context.Context, settings *tampv1.Settings, file rules.ObjectName) (strays []string, _ error) {
+func (s *Service) findStrays(ctx context.Context, settings *tampv1.Settings, table *tampv1.Table, file rules.ObjectName) (strays []string, _ error) {
 	store, err := s.OpenStore(settings.GetStore())
 	if err != nil {
 		return nil, err
@@ -57,14 +61,42 @@ func (s *Service) findStrays(ctx context.Context, settings *tampv1.Settings, fil
 	if err != nil {
 		return nil, err
 	}
+	if table.GetSpec().GetPacks() != tampv1.Packs_PACKS_OFF {
+		if earlier, err = withPacksOpened(ctx, store, settings.GetRoot(), file, earlier); err != nil {
+			return nil, err
+		}
+	}
 	for paths := range slices.Chunk(earlier, straysJudged) {
-		unknown, err := s.FindUnknown(ctx, &tampv1.FindUnknownRequest{TableId: uint64(file.Table), Paths: paths})
+		unknown, err := s.FindUnknown(ctx, &tampv1.FindUnknownRequest{TableId: uint64(file.Table), Paths: paths, Uncommitted: true})
 		if err != nil {
 			return nil, err
 		}
 		strays = append(strays, unknown.GetPaths()...)
 	}
 	return strays, nil
+}
+
+// withPacksOpened puts in the place of each pack those of its files that are of a file's table, and earlier.
+func withPacksOpened(ctx context.Context, store *s3store.Store, root string, file rules.ObjectName, objects []string) ([]string, error) {
+	opened := make([][]string, len(objects))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(indexesReadAtOnce)
+	for i, object := range objects {
+		if _, isPack := packname.ParsePath(root, object); !isPack {
+			opened[i] = []string{object}
+			continue
+		}
+		group.Go(func() error {
+			inside, err := packname.ReadIndex(ctx, store, root, object)
+			opened[i] = slices.DeleteFunc(inside, func(path string) bool {
+				name, ok := rules.ParsePath(root, path)
+				return !ok || name.Table != file.Table || name.Counter >= file.Counter
+			})
+			return err
+		})
+	}
+	err := group.Wait()
+	return slices.Concat(opened...), err
 }
 
 // earlierObjects lists those of a file's table, in the folder of every incarnation, that have a lower token, and any such packs of its shard.

@@ -896,10 +896,14 @@ type TableLoss struct {
 	UntracedRows  uint64 `protobuf:"varint,8,opt,name=untraced_rows,json=untracedRows,proto3" json:"untraced_rows,omitempty"`
 	// The first few of the producers' commits whose replay would take the place of a lost file.
 	Replays []*PastIngest `protobuf:"bytes,9,rep,name=replays,proto3" json:"replays,omitempty"`
-	// Ingests that this cluster has acknowledged and the adopted history lacks. A salvage commits them again.
+	// Ingests that this cluster has acknowledged and the adopted history lacks, and that a salvage will try to commit again.
 	LeftOutIngests uint64 `protobuf:"varint,10,opt,name=left_out_ingests,json=leftOutIngests,proto3" json:"left_out_ingests,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Other such ingests, which no salvage can commit: they replaced cells, their uploads are gone, or there was no room to remember them.
+	UnsalvageableIngests uint64 `protobuf:"varint,700,opt,name=unsalvageable_ingests,json=unsalvageableIngests,proto3" json:"unsalvageable_ingests,omitempty"`
+	// The rows of both kinds, but for the ingests that are not remembered. A salvage stops at any that the adopted table cannot take.
+	LeftOutRows   uint64 `protobuf:"varint,701,opt,name=left_out_rows,json=leftOutRows,proto3" json:"left_out_rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TableLoss) Reset() {
@@ -1002,6 +1006,20 @@ func (x *TableLoss) GetLeftOutIngests() uint64 {
 	return 0
 }
 
+func (x *TableLoss) GetUnsalvageableIngests() uint64 {
+	if x != nil {
+		return x.UnsalvageableIngests
+	}
+	return 0
+}
+
+func (x *TableLoss) GetLeftOutRows() uint64 {
+	if x != nil {
+		return x.LeftOutRows
+	}
+	return 0
+}
+
 var File_proto_tamp_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_recovery_proto_rawDesc = "" +
@@ -1092,7 +1110,7 @@ const file_proto_tamp_v1_recovery_proto_rawDesc = "" +
 	"\vcredentials\x18\x88\a \x03(\tR\vcredentials\x1a:\n" +
 	"\fCheckedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf7\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd2\x03\n" +
 	"\tTableLoss\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12+\n" +
 	"\x11rebuildable_files\x18\x02 \x01(\x04R\x10rebuildableFiles\x12#\n" +
@@ -1105,7 +1123,9 @@ const file_proto_tamp_v1_recovery_proto_rawDesc = "" +
 	"\runtraced_rows\x18\b \x01(\x04R\funtracedRows\x12-\n" +
 	"\areplays\x18\t \x03(\v2\x13.tamp.v1.PastIngestR\areplays\x12(\n" +
 	"\x10left_out_ingests\x18\n" +
-	" \x01(\x04R\x0eleftOutIngestsB2Z0github.com/quarrystone/tamp/proto/tamp/v1;tampv1b\x06proto3"
+	" \x01(\x04R\x0eleftOutIngests\x124\n" +
+	"\x15unsalvageable_ingests\x18\xbc\x05 \x01(\x04R\x14unsalvageableIngests\x12#\n" +
+	"\rleft_out_rows\x18\xbd\x05 \x01(\x04R\vleftOutRowsB2Z0github.com/quarrystone/tamp/proto/tamp/v1;tampv1b\x06proto3"
 
 var (
 	file_proto_tamp_v1_recovery_proto_rawDescOnce sync.Once

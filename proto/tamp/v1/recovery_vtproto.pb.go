@@ -928,6 +928,20 @@ func (m *TableLoss) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeftOutRows != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeftOutRows))
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.UnsalvageableIngests != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnsalvageableIngests))
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.LeftOutIngests != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeftOutIngests))
 		i--
@@ -1370,6 +1384,12 @@ func (m *TableLoss) SizeVT() (n int) {
 	}
 	if m.LeftOutIngests != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeftOutIngests))
+	}
+	if m.UnsalvageableIngests != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnsalvageableIngests))
+	}
+	if m.LeftOutRows != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeftOutRows))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3874,6 +3894,44 @@ func (m *TableLoss) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LeftOutIngests |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 700:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnsalvageableIngests", wireType)
+			}
+			m.UnsalvageableIngests = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnsalvageableIngests |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 701:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeftOutRows", wireType)
+			}
+			m.LeftOutRows = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeftOutRows |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
