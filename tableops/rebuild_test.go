@@ -52,7 +52,7 @@ func uploadRows(t *testing.T, ingest *client.Ingest, rows []string) []*tampv1.Fi
 }
 
 func liveFiles(t *testing.T, table string) (files []*tampv1.File) {
-	for _, run := range must(startCluster().Client.List(t.Context(), &tampv1.ListFilesRequest{Table: table})).Runs {
+	for _, run := range must(startCluster().Client.List(t.Context(), &tampv1.ListFilesRequest{Table: table, ReadsPacks: true})).Runs {
 		files = append(files, run.Files...)
 	}
 	return files

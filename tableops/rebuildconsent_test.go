@@ -106,7 +106,7 @@ func rewriteAll(t *testing.T, table string) []*tampv1.File { return rewriteFrom(
 func rewriteFrom(t *testing.T, table string, oldest int) []*tampv1.File {
 	c := startCluster().Client
 	must(c.AlterTable(t.Context(), &tampv1.AlterTableRequest{Table: table, Policy: &tampv1.Policy{OwnPlanner: new(true)}, MergingPaused: new(false)}))
-	must(c.SubmitJob(t.Context(), table, must(c.List(t.Context(), &tampv1.ListFilesRequest{Table: table})).Runs[oldest:]...))
+	must(c.SubmitJob(t.Context(), table, must(c.List(t.Context(), &tampv1.ListFilesRequest{Table: table, ReadsPacks: true})).Runs[oldest:]...))
 	awaitJobs(t, table)
 	return liveFiles(t, table)
 }

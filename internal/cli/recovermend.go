@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrystone/tamp/internal/recoverplan"
+	"github.com/quarrystone/tamp/internal/remote"
 	"github.com/quarrystone/tamp/internal/words"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/tableops"
@@ -33,6 +34,9 @@ func (c *recoverCmd) mend(ctx context.Context, out *console, plan *recoverplan.P
 			fmt.Fprintln(out.stdout, "The cluster serves again.")
 		}
 		var failures []error
+		if plan.Kind == recoverplan.Move {
+			failures = append(failures, keepAfterMove(ctx, conn))
+		}
 		if conn.HasStore() {
 			failures = append(failures, salvageAll(ctx, out, conn))
 		}
@@ -50,6 +54,21 @@ func (c *recoverCmd) mend(ctx context.Context, out *console, plan *recoverplan.P
 		}
 		return nil
 	})
+}
+
+// keepAfterMove does for a move what the shards do by themselves in any other recovery. To them it is only a change of the store.
+func keepAfterMove(ctx context.Context, conn *connection) error {
+	tables, err := conn.FindTables(ctx, nil)
+	if err == nil {
+		_, _, err = remote.Switches{DeletingPaused: new(true)}.SetAll(ctx, conn.Cluster, tables)
+	}
+	if err == nil {
+		_, err = conn.CreateBackup(ctx)
+	}
+	if err != nil {
+		return fmt.Errorf(`to keep the tables as they are, run "tamp pause --all --deleting" and "tamp backup create": %w`, err)
+	}
+	return nil
 }
 
 func salvageAll(ctx context.Context, out *console, conn *connection) error {

@@ -107,6 +107,8 @@ func stepsOf(p *recoverplan.Plan) *section {
 	}
 	if p.Kind != recoverplan.Move {
 		s.add(`End all open jobs and uploads. Pause deleting and retention until you run "tamp recover --finish".`)
+	} else {
+		s.add(`Make a backup, and pause deleting until you run "tamp recover --finish".`)
 	}
 	return s
 }

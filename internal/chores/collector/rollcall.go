@@ -25,9 +25,11 @@ const (
 	rollCallBatch = 50_000
 	// A folder with so many of a batch's files is a crowd.
 	minCrowd = 100
-	// If the crowds' listings lack more files than this, they are believed. The store is then an unfinished copy, which a
-	// move looks at again and again, and to ask for millions of files by name would take hours each time.
+	// If the crowds' listings lack more files than this, only a sample is asked for at first. The store is probably an unfinished copy,
+	// which a move looks at again and again, and to ask for millions of files by name would take hours each time.
 	maxUnlisted = 10_000
+	// The listings are believed if the store has at most so many of the sample. A running copy adds some between the two looks.
+	unlistedSample, maxFoundInSample = 100, 5
 )
 
 type rollCall struct {
@@ -80,14 +82,31 @@ func (r *rollCall) confirmCrowds(ctx context.Context, files iter.Seq2[string, ui
 	if len(r.crowds) == 0 {
 		return nil
 	}
-	byFolder, count := map[string][]string{}, 0
-	for file := range r.files.Unticked(files) {
-		if folder, _ := path.Split(file); r.crowds[folder] != nil {
-			if byFolder[folder], count = append(byFolder[folder], file), count+1; count > maxUnlisted {
-				return nil
+	eachUnlisted := func(visit func(number int, folder, file string)) (count int) {
+		for file := range r.files.Unticked(files) {
+			if folder, _ := path.Split(file); r.crowds[folder] != nil {
+				visit(count, folder, file)
+				count++
 			}
 		}
+		return count
 	}
+	if count := eachUnlisted(func(int, string, string) {}); count == 0 {
+		return nil
+	} else if count > maxUnlisted {
+		var sample []string
+		eachUnlisted(func(number int, _, file string) {
+			if number%(count/unlistedSample) == 0 {
+				sample = append(sample, file)
+			}
+		})
+		found := 0
+		if err := askByName(ctx, r.env, r.store, sample, func(string, int64) { found++ }); err != nil || found <= maxFoundInSample {
+			return err
+		}
+	}
+	byFolder := map[string][]string{}
+	eachUnlisted(func(_ int, folder, file string) { byFolder[folder] = append(byFolder[folder], file) })
 	var unlisted []string
 	for _, folder := range slices.Sorted(maps.Keys(byFolder)) {
 		some, err := worthAsking(ctx, r.store, byFolder[folder], r.crowds[folder].files)

@@ -34,3 +34,29 @@ func TestAFileThatNoListingShowsIsAskedForBeforeItIsCalledMissing(t *testing.T) 
 		}
 	}
 }
+
+// hidingRange is hiding for the objects between two paths.
+type hidingRange struct {
+	Lister
+	first, last string
+}
+
+func (h hidingRange) List(ctx context.Context, prefix, after string) ([]s3store.Entry, error) {
+	page, err := h.Lister.List(ctx, prefix, after)
+	for i := range page {
+		if h.first <= page[i].Path && page[i].Path <= h.last {
+			page[i].Path += "-other"
+		}
+	}
+	return page, err
+}
+
+func TestAListingThatHidesVeryManyFilesIsNotBelieved(t *testing.T) {
+	l := newLargeTable(2*rollCallBatch, 0)
+	want := map[string]uint64{l.lose(20): 100}
+	store := hidingRange{l.store, l.store.path(500), l.store.path(500 + 2*maxUnlisted)}
+	found, err := RollCall(t.Context(), chores.Machine{}, store, l.catalog.Reader().LiveSizes)
+	if got := maps.Collect(found.Unticked(l.catalog.Reader().LiveSizes)); err != nil || !maps.Equal(got, want) {
+		t.Errorf("it lacks %d files, not 1: %v", len(got), err)
+	}
+}

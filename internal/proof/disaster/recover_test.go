@@ -134,7 +134,7 @@ var accidents = []struct {
 		r.awaitTrouble("tamp recover")
 		return nil, 2
 	}},
-	{"the store is gone, and its copy lags", threeNodes, []string{"has lost its store at", "Rebuilt "}, func(r *rig) ([]string, uint64) {
+	{"the store is gone, and its copy lags", threeNodes, []string{"has lost its store at", "Rebuilt ", "Deleting or retention is paused in some tables"}, func(r *rig) ([]string, uint64) {
 		lagging := r.mergeAndLoseTheOutput()
 		r.store.down.Store(true)
 		return lagging.asDestination(), 3
