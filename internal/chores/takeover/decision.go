@@ -85,7 +85,8 @@ func (p *plan) decidedState(ctx context.Context, s *shardPlan, from source) (*ca
 		return p.stateFrom(ctx, s, from, 0)
 	case s.recovery.GetRestoring() && p.point.isPast():
 		parts, rewound = p.decideRewind(s.shard)
-	case from.state.Reader().HasFiles():
+	case from.state.Reader().HasFiles() || from.state.Reader().KeepsFiles() && s.record.GetLevel() >= wire.Level6:
+		// If only earlier backups have files, this one keeps those from expiring until the recovery is finished.
 		parts = 1
 	}
 	if rewound != nil && s.record.GetLevel() >= wire.Level4 {

@@ -97,6 +97,23 @@ func TestAllowMissingGivesUpNothingThatTheOldStoreHas(t *testing.T) {
 	}
 }
 
+func TestARestoreKeepsABackupIfOnlyEarlierBackupsHaveFiles(t *testing.T) {
+	t.Parallel()
+	inEstate(t, func(e *estate) {
+		e.backUp()
+		for shard := range uint32(estateShards) {
+			e.dropRows(e.tableIn(shard))
+		}
+		time.Sleep(aMoment)
+		e.loseDisks(onebox.Endpoint, e.latest())
+		must(e.T, e.takeOver(&tampv1.TakeoverRequest{}))
+		time.Sleep(time.Minute)
+		if !slices.ContainsFunc(slices.Collect(maps.Values(e.listed(e.old))), func(in backup.Info) bool { return in.Recovery }) {
+			e.T.Errorf("the backups are %v", e.listed(e.old))
+		}
+	})
+}
+
 func TestAllowMissingLeavesNoAncestorOfALostFileBehind(t *testing.T) {
 	t.Parallel()
 	inEstate(t, func(e *estate) {

@@ -24,6 +24,9 @@ func (hs *holdSet) Backups() *wire.Backups { return hs.backups.Backups }
 // HasFiles reports whether any table has a live file.
 func (sh *shared) HasFiles() bool { return sh.gauges.files > 0 }
 
+// KeepsFiles reports whether any table keeps a file that only backups name.
+func (rd *Reader) KeepsFiles() bool { return rd.gauges.kept > 0 }
+
 // addHold follows a change.
 func (hs *holdSet) addHold(h *wire.BackupHold) {
 	b := hs.backups.Backups

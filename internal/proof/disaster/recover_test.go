@@ -117,7 +117,7 @@ var accidents = []struct {
 		r.boot(r.copyOf(r.takeDisks()))
 		return nil, 2
 	}},
-	{"another copy has had the store", oneNode, []string{"later history than these disks", "t 0 1 1 write to salvage", "credentials work again: good"}, func(r *rig) ([]string, uint64) {
+	{"another copy has had the store", oneNode, []string{"later history than these disks", "t 0 2 1 write to salvage", "credentials work again: good"}, func(r *rig) ([]string, uint64) {
 		originals := r.rehearse()
 		r.write("t", 3, 3)
 		copies := r.returnTo(originals)
