@@ -36,5 +36,8 @@ Of 128 random tables with 20 to 90% of their merged files lost or damaged, 84 we
 ## Ancestors beyond a forgotten merge
 
 If no input of a merge is kept, its whole record goes. Files that a backup keeps from before that merge are then linked to nothing. [The rebuild](../tableops/rebuildunlinked.go) names them.
-In an append-only table with no deletion or downsampling, it also adds those of their rows that the table has nowhere, which cannot repeat any. A row with a twin elsewhere is then left in the named file.
-In a newest-wins table their absent keys may have been deleted by tombstones that are gone, so it takes nothing.
+It takes none of their rows, and the backup and the pause keep them.
+
+At first it added those that an append-only table had nowhere, since that can repeat no row. That was wrong, and [brought removed and replaced rows back](bugs/a-rebuild-brought-back-rows-that-had-left.md).
+To refuse whenever such a file exists would be no better: with hourly backups there nearly always is one, and its rows are mostly in a later file that the rebuild does read.
+An exact answer needs the records of the merges between to stay for as long as a backup keeps any ancestor.

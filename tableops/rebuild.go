@@ -73,7 +73,7 @@ type RebuiltFile struct {
 	// Unnamed counts further lost ancestors, which Tamp had deleted and no longer names.
 	Unnamed int
 	// Unlinked are files that a backup keeps. The lost file may descend from them through merges that Tamp no longer records,
-	// so they may have rows that New lacks.
+	// so they may have rows that New lacks. But those rows may as well have been removed or replaced.
 	Unlinked []string
 	// Ingests are the commits of producers that match a file which has no ancestors. A replay of one takes the file's place.
 	Ingests []*tampv1.PastIngest

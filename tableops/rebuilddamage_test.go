@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/quarrystone/tamp/client"
+	"github.com/quarrystone/tamp/internal/packer"
+	"github.com/quarrystone/tamp/internal/packname"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/tableops"
@@ -134,14 +136,21 @@ func TestRemovingALostFileAsksIfItsInputsAreInPacksOrWerePutBack(t *testing.T) {
 	must(startCluster().Client.AlterTable(t.Context(), &tampv1.AlterTableRequest{Table: packed, Packs: new(true)}))
 	input := write(t, putBack, "a=1")
 	data := bytesOf(t, input)
-	write(t, putBack, "a=2")
-	rewriteAll(t, putBack)
-	collect(t, putBack)
-	overwrite(t, input.Path, data)
-	leavePack(t, packed, []string{"a=1"}, []string{"a=2"})
 	write(t, packed, "a=1")
-	write(t, packed, "a=2")
-	rewriteAll(t, packed)
+	var inPack []*packer.File
+	for _, table := range []string{putBack, packed} {
+		// Its token is from before the merge. It is not used until the sweep has been paused again.
+		early := must(startCluster().Client.BeginIngest(t.Context(), packed))
+		defer early.Close()
+		inPack = append(inPack, &packer.File{Store: store(), Token: early.GetToken(), Prefix: early.Path(""), Name: "0.sst", Data: data})
+		write(t, table, "a=2")
+		rewriteAll(t, table)
+	}
+	collect(t, putBack, packed)
+	overwrite(t, input.Path, data)
+	if new(packer.Packer).Upload(t.Context(), inPack); !packname.IsPacked(inPack[0].Path) {
+		t.Fatalf("the upload gave %+v", inPack[0])
+	}
 	for _, table := range []string{putBack, packed} {
 		file := liveFiles(t, table)[0]
 		lose(file)

@@ -129,7 +129,7 @@ func (m *remnant) gather(ctx context.Context) (err error) {
 		err = m.resolveDoubts(ctx)
 	}
 	if err == nil && m.refusal == "" {
-		err = m.addUnlinked(ctx)
+		err = m.noteUnlinked(ctx)
 	}
 	if m.checkUnrepeatedDeletions(); m.hasRowsTooMany() {
 		m.refuse("it has more rows than the file had, so some may be repeated or outdated")

@@ -3,7 +3,6 @@ package tableops_test
 import (
 	"bytes"
 	"fmt"
-	"io"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -148,10 +147,6 @@ func (l *life) loseAndRebuild(t *testing.T) string {
 	}
 	for _, got := range rebuild(tableops.RebuildOptions{AcceptDataLoss: true}) {
 		l.notes = append(l.notes, fmt.Sprintf("%+v", got))
-		// The rows of unlinked files may only be named to the operator.
-		maps.DeleteFunc(surviving, func(_ string, paths []string) bool {
-			return !slices.ContainsFunc(paths, func(path string) bool { return !slices.Contains(got.Unlinked, path) })
-		})
 		if got.New == nil && !got.Removed {
 			t.Log(got.Obstacle)
 			return "not mended"
@@ -165,7 +160,7 @@ func (l *life) loseAndRebuild(t *testing.T) string {
 		after[row] = true
 	}
 	for _, row := range before {
-		if surviving[row] != nil && !after[row] {
+		if surviving[row] && !after[row] {
 			t.Errorf("the row %.12s survives in the store, and is not in the table", row)
 		}
 	}
@@ -191,9 +186,10 @@ func (l *life) deletionsToName(t *testing.T) (named []*tampv1.DeleteRowsRequest)
 	return named
 }
 
-// loseSome loses or damages live files and their ancestors, and returns the paths of the others that have each row.
-func (l *life) loseSome(t *testing.T) (surviving map[string][]string, damaged bool) {
+// loseSome loses or damages live files and their ancestors. It returns the rows of the sound ones to which the records lead.
+func (l *life) loseSome(t *testing.T) (surviving map[string]bool, damaged bool) {
 	live, paths, trace := liveFiles(t, l.table), map[string]bool{}, &tampv1.FileTrace{Merges: l.merges(t)}
+	makerOf := ancestry.Makers(trace)
 	for _, f := range live {
 		paths[f.Path] = true
 	}
@@ -205,29 +201,22 @@ func (l *life) loseSome(t *testing.T) (surviving map[string][]string, damaged bo
 			paths[path] = true
 		}
 	}
-	surviving = map[string][]string{}
+	rowsIn := map[string][]string{}
 	ofOutputs, ofOthers := 0.2+0.7*l.random.Float64(), []float64{0, 0.1, 0.3}[l.random.IntN(3)]
 	for _, path := range slices.Sorted(maps.Keys(paths)) {
 		size, err := store().Stat(t.Context(), path)
 		if err != nil {
 			continue // Tamp has deleted it.
 		}
-		body := must(store().Get(t.Context(), path, 0, size))
-		data := must(io.ReadAll(body))
-		check(body.Close())
-		share := ofOthers
-		if ancestry.Makers(trace)(path) != nil {
+		data, share := bytesOf(t, &tampv1.File{Path: path, Bytes: uint64(size)}), ofOthers
+		if makerOf(path) != nil {
 			share = ofOutputs
 		}
 		switch {
 		case l.random.Float64() >= share:
 			codec := must(sstable.Format.Codec(&tampv1.TableSpec{Format: sstable.Name, MergeRule: l.rule}))
-			note := path + " survives with"
-			must(format.Describe(codec, bytes.NewReader(data), size, func(row *format.Row) {
-				text := fmt.Sprintf("%s=%s", row.Key, row.Value)
-				surviving[text], note = append(surviving[text], path), fmt.Sprintf("%s %s=%.4s", note, row.Key, row.Value)
-			}))
-			l.notes = append(l.notes, note)
+			must(format.Describe(codec, bytes.NewReader(data), size, func(row *format.Row) { rowsIn[path] = append(rowsIn[path], fmt.Sprintf("%s=%s", row.Key, row.Value)) }))
+			l.notes = append(l.notes, fmt.Sprintf("%s survives with %.6s", path, rowsIn[path]))
 		case l.random.IntN(4) == 0:
 			data[100], damaged = data[100]^1, true
 			overwrite(t, path, data)
@@ -235,7 +224,24 @@ func (l *life) loseSome(t *testing.T) (surviving map[string][]string, damaged bo
 			lose(&tampv1.File{Path: path})
 		}
 	}
+	surviving = map[string]bool{}
+	opened := map[*tampv1.PastMerge]bool{}
+	for queue := pathsOf(live); len(queue) > 0; queue = queue[1:] {
+		for _, row := range rowsIn[queue[0]] {
+			surviving[row] = true
+		}
+		if maker := makerOf(queue[0]); rowsIn[queue[0]] == nil && !opened[maker] {
+			queue, opened[maker] = append(queue, maker.GetInputs()...), true
+		}
+	}
 	return surviving, damaged
+}
+
+func pathsOf(files []*tampv1.File) (paths []string) {
+	for _, f := range files {
+		paths = append(paths, f.Path)
+	}
+	return paths
 }
 
 func overwrite(t *testing.T, path string, data []byte) {

@@ -123,7 +123,7 @@ func testPartialRecords(t *testing.T, level uint32) {
 }
 
 // A backup keeps the first two files. Tamp deletes their merge's output and that of the next merge, and with those the records that lead to them.
-func TestConsentKeepsTheRowsOfAncestorsBeyondAForgottenMerge(t *testing.T) {
+func TestConsentNamesTheAncestorsBeyondAForgottenMerge(t *testing.T) {
 	ownCluster(t, wire.ReleaseLevel, hasty())
 	tables := map[tampv1.MergeRule]string{appendOnly: newMergedTable(t, appendOnly, 0), newestWins: newMergedTable(t, newestWins, 0)}
 	kept := map[string]*tampv1.File{}
@@ -146,5 +146,18 @@ func TestConsentKeepsTheRowsOfAncestorsBeyondAForgottenMerge(t *testing.T) {
 			t.Errorf("the rebuild reports %+v", got)
 		}
 	}
-	requireRows(t, tables[appendOnly], "a=1", "b=2", "c=3", "z=1")
+}
+
+// The merge of the removed file is a dead end, just like one whose output was merged onward and deleted.
+func TestConsentBringsBackNoRowOfAFileThatWasRemoved(t *testing.T) {
+	table := newMergedTable(t, appendOnly, 0)
+	write(t, table, "a=1", "z=1")
+	write(t, table, "b=removed")
+	write(t, table, "c=removed")
+	must(startCluster().RemoveFile(t.Context(), tableops.RemoveOptions{Table: table, Path: rewriteFrom(t, table, 1)[1].Path, Force: true}))
+	gone := write(t, table, "d=2", "e=2", "f=2")
+	lose(rewriteAll(t, table)[0])
+	lose(gone)
+	acceptLoss(t, table)
+	requireRows(t, table, "a=1", "z=1")
 }

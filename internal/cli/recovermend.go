@@ -162,10 +162,12 @@ func stepsLeft(plan *recoverplan.Plan, status *tampv1.ClusterStatus) *section {
 	s := &section{heading: "What is left for you"}
 	recovered := plan.Kind != recoverplan.None && plan.Kind != recoverplan.Move
 	if recovered {
-		s.add(`Have each writer replay from its last committed sequence, which "tamp table show TABLE --producer NAME" gives.`)
+		s.add("First repeat the changes that were lost, such as drops, imports, deletions of rows and settings, with those tables' writers stopped. " +
+			"A deletion or a drop takes all the rows that are there, also those that were first written after it. If rows from before it were lost too, " +
+			"write just those again first.")
+		s.add(`Then have each writer replay from its last committed sequence, which "tamp table show TABLE --producer NAME" gives.`)
 		s.add(`A writer that commits a log's offsets is refused until it reads its log again. Once all have caught up, run "tamp table trust-offsets --all". ` +
 			`One that is too old to say where it began to read is refused until that command: see docs/logs.md.`)
-		s.add("Repeat the changes that were lost, such as drops, imports, deletions of rows and settings.")
 	}
 	for _, member := range status.GetMembers() {
 		if member.Status == nil {

@@ -181,7 +181,7 @@ func printLosses(w io.Writer, p *recoverplan.Plan) {
 	}
 	s.print(w)
 	printTableLosses(w, files)
-	printUndone(w, undone, "afterwards")
+	printUndone(w, undone, "afterwards, before writers replay what they wrote after them")
 }
 
 func isOrAre(n uint64) string {

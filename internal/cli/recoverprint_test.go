@@ -21,3 +21,11 @@ func TestThePlanPromisesAWayBackOnlyIfTheStoreHasALaterState(t *testing.T) {
 		}
 	}
 }
+
+// A deletion that is repeated after a replay takes the rows that were written after the real one.
+func TestLostDeletionsAreRepeatedBeforeWritersReplay(t *testing.T) {
+	steps := strings.Join(stepsLeft(&recoverplan.Plan{Kind: recoverplan.Restore}, &tampv1.ClusterStatus{}).points, "\n")
+	if deletions := strings.Index(steps, "deletions"); deletions < 0 || deletions > strings.Index(steps, "replay") {
+		t.Errorf("the steps are:\n%s", steps)
+	}
+}

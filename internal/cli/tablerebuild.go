@@ -161,7 +161,7 @@ func printRebuilt(out *console, table string, f tableops.RebuiltFile) {
 	name("Lost ancestor", f.Lost)
 	name("Damaged ancestor", f.Damaged)
 	if name("Possible ancestor", f.Unlinked); len(f.Unlinked) > 0 {
-		say(`  Those may have more of its rows. To look, restore a copy of the table from the latest backup: see "tamp table restore".`)
+		say(`  None of their rows was taken. They may have more of its rows, or rows that had left the table. To look, restore a copy of the table from the latest backup: see "tamp table restore".`)
 	}
 	switch {
 	case f.New != nil || f.Removed:

@@ -25,7 +25,8 @@ const (
 // after a rollback of the store, or in a pack that other files keep, or if an operator has put them back.
 // Any file of the table that the catalog does not list, and that has an earlier token, may be one.
 func (s *Service) checkNoStrayInputs(ctx context.Context, req *tampv1.AlterTableRequest, located *wire.FoundInputs) error {
-	if isGone := located != nil && located.Position == 0; req.Remove == nil || req.Remove.Force || isGone {
+	// If the catalog still has inputs of the file, its own refusal names those.
+	if isGone := located != nil && located.Position == 0; req.Remove == nil || req.Remove.Force || isGone || located.GetFiles() > 0 {
 		return nil
 	}
 	found, err := s.GetTable(ctx, &tampv1.GetTableRequest{Table: req.Table})
