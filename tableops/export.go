@@ -169,6 +169,11 @@ func exportTable(ctx context.Context, conn *connection, name string, lent bool, 
 			return nil, err
 		}
 	}
+	now, err := conn.GetTable(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	listing.Table.OffsetsInDoubt = now.GetOffsetsInDoubt()
 	err = w.ExportedTable(listing.GetTable(), listing.GetSequences(), lent || listing.GetTable().GetBorrowed())
 	for _, run := range listing.GetRuns() {
 		err = w.Run(name, run)

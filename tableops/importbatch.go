@@ -58,6 +58,7 @@ func (t *importing) batches(left []manifest.Run, dryRun bool) (all []importBatch
 	declares := t.declaration != nil && !dryRun
 	for sequences, more := t.Sequences, true; more; {
 		request := &tampv1.ImportRequest{Table: t.Name, Id: t.id, Incarnation: t.incarnation, DryRun: dryRun, Name: t.importName, Borrowed: t.Borrowed, Joining: t.Joining, CheckedRuns: t.checkedRuns}
+		request.OffsetsInDoubt = t.OffsetsInDoubt
 		if t.unfinished.GetImportName() != "" { // Nothing is sent unless checkGoesOn allows this.
 			request.TakeOverVersion = &t.unfinished.Version
 		}
@@ -85,6 +86,7 @@ func (b *importBatch) send(ctx context.Context, conn *connection, written *copie
 		b.request.Runs = append(b.request.Runs, written.locate(run.Decode()))
 	}
 	b.request.Borrowed = new(rules.Borrows(b.request)) // Without it the request could pass for an early release's.
+	b.request.OffsetsInDoubt = b.request.OffsetsInDoubt && conn.Node.GetStoredLevel() >= wire.Level6
 	ctx, cancel := conn.Bound(ctx)
 	defer cancel()
 	response, err := conn.importGuarded(ctx, b.request)

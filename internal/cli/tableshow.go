@@ -145,6 +145,9 @@ func printTable(out *console, t *tampv1.Table, settings *tampv1.Settings, asJSON
 	if t.Spec.Iceberg != nil {
 		g.row("iceberg", describeIceberg(t))
 	}
+	if t.OffsetsInDoubt {
+		g.row("offsets", `a writer of a log must read it again, until "tamp table trust-offsets"`)
+	}
 	if t.Borrowed {
 		g.row("imported files", "borrowed from another cluster, so never deleted here")
 	}

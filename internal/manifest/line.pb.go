@@ -48,9 +48,11 @@ type Line struct {
 	// Goes with a retention. It was running, and is paused here only because the manifest is a backup's.
 	WasRunning bool `protobuf:"varint,13,opt,name=was_running,json=wasRunning,proto3" json:"was_running,omitempty"`
 	// Goes with a spec. See ImportRequest.
-	Borrowed      *bool `protobuf:"varint,14,opt,name=borrowed,proto3,oneof" json:"borrowed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Borrowed *bool `protobuf:"varint,14,opt,name=borrowed,proto3,oneof" json:"borrowed,omitempty"`
+	// The same.
+	OffsetsInDoubt bool `protobuf:"varint,780,opt,name=offsets_in_doubt,json=offsetsInDoubt,proto3" json:"offsets_in_doubt,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Line) Reset() {
@@ -191,6 +193,13 @@ func (x *Line) GetWasRunning() bool {
 func (x *Line) GetBorrowed() bool {
 	if x != nil && x.Borrowed != nil {
 		return *x.Borrowed
+	}
+	return false
+}
+
+func (x *Line) GetOffsetsInDoubt() bool {
+	if x != nil {
+		return x.OffsetsInDoubt
 	}
 	return false
 }
@@ -400,7 +409,7 @@ var File_internal_manifest_line_proto protoreflect.FileDescriptor
 
 const file_internal_manifest_line_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/manifest/line.proto\x12\rtamp.manifest\x1a\x18proto/tamp/v1/join.proto\x1a\x19proto/tamp/v1/table.proto\"\xa6\x04\n" +
+	"\x1cinternal/manifest/line.proto\x12\rtamp.manifest\x1a\x18proto/tamp/v1/join.proto\x1a\x19proto/tamp/v1/table.proto\"\xd1\x04\n" +
 	"\x04Line\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x12\x16\n" +
@@ -419,7 +428,8 @@ const file_internal_manifest_line_proto_rawDesc = "" +
 	"\x0enewest_by_name\x18\f \x01(\bR\fnewestByName\x12\x1f\n" +
 	"\vwas_running\x18\r \x01(\bR\n" +
 	"wasRunning\x12\x1f\n" +
-	"\bborrowed\x18\x0e \x01(\bH\x00R\bborrowed\x88\x01\x01B\v\n" +
+	"\bborrowed\x18\x0e \x01(\bH\x00R\bborrowed\x88\x01\x01\x12)\n" +
+	"\x10offsets_in_doubt\x18\x8c\x06 \x01(\bR\x0eoffsetsInDoubtB\v\n" +
 	"\t_borrowed\"\xf8\x03\n" +
 	"\x06Object\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +

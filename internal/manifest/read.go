@@ -48,6 +48,8 @@ type Table struct {
 	WasRunning bool
 	// Borrowed is as in an ImportRequest.
 	Borrowed *bool
+	// OffsetsInDoubt is too.
+	OffsetsInDoubt bool
 	// Whole is set if the manifest is an export, and so has all the runs that the table had.
 	Whole bool
 	// Folder is set if it was made from a folder's files, of which only their names, and only with NewestByName, say which is newer.
@@ -173,12 +175,14 @@ func (r *reader) add(line *Line) error {
 		return errors.New(`a line is either a run, {"table":…,"files":[…]}, or a table's spec, {"spec":{…}}`)
 	case line.Borrowed != nil && line.GetSpec() == nil:
 		return errors.New(`"borrowed" is said of a whole table, on the line of its spec`)
+	case line.GetOffsetsInDoubt() && line.GetSpec() == nil:
+		return errors.New(`"offsets_in_doubt" is said of a whole table, on the line of its spec`)
 	case isRun:
 		return r.addRun(line)
 	case isState:
 		return r.addState(line)
 	case line.GetSpec() != nil:
-		return r.addSpec(line.GetSpec(), line.Borrowed)
+		return r.addSpec(line)
 	case line.GetEnd() && r.begun == 0 && !r.edited:
 		return errors.New("the manifest ends here, but its beginning is lost: export it again")
 	case line.GetEnd():
@@ -225,7 +229,8 @@ func (r *reader) table(name string) (*Table, error) {
 	return t, nil
 }
 
-func (r *reader) addSpec(spec *tampv1.TableSpec, borrowed *bool) error {
+func (r *reader) addSpec(line *Line) error {
+	spec, borrowed := line.GetSpec(), line.Borrowed
 	if err := catalog.CheckCommand(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: spec}}}); err != nil {
 		return err
 	}
@@ -236,7 +241,7 @@ func (r *reader) addSpec(spec *tampv1.TableSpec, borrowed *bool) error {
 	if t.Spec != nil && !proto.Equal(t.Spec, spec) {
 		return fmt.Errorf("table %q already has another spec", t.Name)
 	}
-	t.Spec = spec
+	t.Spec, t.OffsetsInDoubt = spec, t.OffsetsInDoubt || line.GetOffsetsInDoubt()
 	if borrowed != nil && (t.Borrowed == nil || *borrowed) {
 		t.Borrowed = borrowed
 	}

@@ -63,7 +63,7 @@ func (w *Writer) table(table *tampv1.Table, sequences []*tampv1.Sequence, lent *
 	if spec.Packs == tampv1.Packs_PACKS_ENDING {
 		spec.Packs = tampv1.Packs_PACKS_ON // Only such a table imports packed files.
 	}
-	name, err := spec.GetName(), w.write(&Line{Spec: spec, Borrowed: lent})
+	name, err := spec.GetName(), w.write(&Line{Spec: spec, Borrowed: lent, OffsetsInDoubt: table.GetOffsetsInDoubt()})
 	if r := proto.CloneOf(table.GetRetention()); r != nil {
 		r.Paused = r.Paused || pause
 		err = w.write(&Line{Table: name, Retention: r, WasRunning: pause})

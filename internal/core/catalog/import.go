@@ -28,6 +28,9 @@ func init() {
 		check: rules.CheckImport, table: (*tampv1.ImportRequest).GetTable, grows: true,
 		needs: (*lookahead).needsOfJudgedImport, apply: (*applier).importRuns,
 		level: func(req *tampv1.ImportRequest) uint32 {
+			if req.GetOffsetsInDoubt() {
+				return wire.Level6
+			}
 			if len(req.GetDeclare()) > 0 || rules.SplitKey(req.GetRuns()...) != nil {
 				return wire.Level5
 			}
@@ -251,8 +254,8 @@ func (ap *applier) importRuns(req *tampv1.ImportRequest) *wire.Outcome {
 		ap.tableChanged(t)
 	}
 	raised := ap.raiseSequences(t, req.GetSequences())
-	// Only a table that was handed over is sure to have all that its writers wrote. A backup's files are only lent.
-	if rules.Borrows(req) && (len(fresh) > 0 || raised || t.state.LastPosition == 0) {
+	// A table that was handed over has all that its writers wrote, unless its export says otherwise. A backup's files are only lent.
+	if (rules.Borrows(req) || req.GetOffsetsInDoubt()) && (len(fresh) > 0 || raised || t.state.LastPosition == 0) {
 		ap.history.doubtOffsetsOf(t)
 	}
 	if !t.state.Importing && ap.Level() >= wire.Level4 {

@@ -77,6 +77,9 @@ func (hist *shardHistory) offsetInDoubt(t *Table, producer string) bool {
 	return !slices.ContainsFunc(doubts.Consents, func(c *wire.OffsetConsent) bool { return c.Number > after && covers(c, producer, name) })
 }
 
+// OffsetsInDoubt reports whether a table's offsets are, for any producer.
+func (rd *Reader) OffsetsInDoubt(t *Table) bool { return rd.history.offsetInDoubt(t, "") }
+
 func findDoubted(doubts *wire.OffsetDoubts, t *Table) (at int, found bool) {
 	return slices.BinarySearchFunc(doubts.GetCopies(), uint64(t.state.TableID), func(c *wire.DoubtedCopy, id uint64) int { return cmp.Compare(c.Table, id) })
 }
@@ -111,14 +114,18 @@ func (hist *shardHistory) doubtOffsetsOf(t *Table) {
 }
 
 // doubtRecentOffsets follows a change of the level. Below level 6 nothing was put in doubt, and writers may have yet to start again
-// after a recovery of the last day, or in a restored copy that has not been resumed.
+// after a recovery of the last day that has not been finished, or in a restored copy that has not been resumed.
 func (ap *applier) doubtRecentOffsets(oldLevel uint32) {
 	if oldLevel >= wire.Level6 || ap.Level() < wire.Level6 {
 		return
 	}
 	if ap.history.Recovery().GetLastTakeover() != nil {
-		ap.history.doubtAllOffsets()
-		return
+		for t := range ap.tables.TablesAfter(0) {
+			if _, deletingPaused := t.PausedByOperator(); deletingPaused { // Finishing a recovery ends that pause.
+				ap.history.doubtAllOffsets()
+				return
+			}
+		}
 	}
 	for _, listed := range copies.get(ap.parts).GetAll() {
 		if t := ap.tables.peek(TableID(listed.GetShown().GetId())); t != nil && !t.state.Dropped && t.state.MergingPaused && listed.GetShown().GetSource() != 0 {

@@ -120,7 +120,11 @@ func TestEveryOtherWayBackPutsOffsetsInDoubt(t *testing.T) {
 		}), conflictKind},
 		"an upgrade just after a recovery": {upgradeAfter(func(c *backedUp) {
 			c.state.history.changeRecovery(func(r *wire.Recovery) { r.LastTakeover = &wire.KeptTakeover{} })
+			applyLines(t, c.Catalog, `alter_table {table: "t" deleting_paused: true}`)
 		}), conflictKind},
+		"an upgrade after a recovery that was finished": {upgradeAfter(func(c *backedUp) {
+			c.state.history.changeRecovery(func(r *wire.Recovery) { r.LastTakeover = &wire.KeptTakeover{} })
+		}), committedKind},
 		"any other upgrade": {upgradeAfter(func(*backedUp) {}), committedKind},
 	} {
 		c := newBackedUp()

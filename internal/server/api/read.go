@@ -45,6 +45,7 @@ func (s *Service) GetTable(ctx context.Context, req *tampv1.GetTableRequest) (re
 			err := s.withTable(ctx, shard, req.Table, func(c *catalog.Reader, t *catalog.Table) {
 				inDoubt, sequence = !c.MayTellSequences(), c.SequenceLater(t, req.Producer)
 				resp = &tampv1.GetTableResponse{Table: described.Add(t, atLevel(t.Info(), c.Level())), DroppedId: uint64(c.DroppedID(req.Table))}
+				resp.Table.OffsetsInDoubt = c.OffsetsInDoubt(t)
 				if req.Sketch {
 					image = t.JobImage()
 				}

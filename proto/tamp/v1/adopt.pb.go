@@ -61,9 +61,11 @@ type ImportRequest struct {
 	Joining *Joining `protobuf:"bytes,300,opt,name=joining,proto3" json:"joining,omitempty"`
 	// As in a CommitRequest. The table gets these columns together with the runs, so an import that is refused leaves none.
 	// If its columns have meanwhile changed in another way, the request is refused. It needs level 5.
-	Declare       []*DeclareSchemaRequest `protobuf:"bytes,720,rep,name=declare,proto3" json:"declare,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Declare []*DeclareSchemaRequest `protobuf:"bytes,720,rep,name=declare,proto3" json:"declare,omitempty"`
+	// The table had Table.offsets_in_doubt where it was exported, and so has it here. It needs level 6.
+	OffsetsInDoubt bool `protobuf:"varint,780,opt,name=offsets_in_doubt,json=offsetsInDoubt,proto3" json:"offsets_in_doubt,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ImportRequest) Reset() {
@@ -199,6 +201,13 @@ func (x *ImportRequest) GetDeclare() []*DeclareSchemaRequest {
 		return x.Declare
 	}
 	return nil
+}
+
+func (x *ImportRequest) GetOffsetsInDoubt() bool {
+	if x != nil {
+		return x.OffsetsInDoubt
+	}
+	return false
 }
 
 type ImportResponse struct {
@@ -544,7 +553,7 @@ var File_proto_tamp_v1_adopt_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_adopt_proto_rawDesc = "" +
 	"\n" +
-	"\x19proto/tamp/v1/adopt.proto\x12\atamp.v1\x1a\x18proto/tamp/v1/join.proto\x1a\x1aproto/tamp/v1/schema.proto\x1a\x19proto/tamp/v1/table.proto\"\xb9\x04\n" +
+	"\x19proto/tamp/v1/adopt.proto\x12\atamp.v1\x1a\x18proto/tamp/v1/join.proto\x1a\x1aproto/tamp/v1/schema.proto\x1a\x19proto/tamp/v1/table.proto\"\xe4\x04\n" +
 	"\rImportRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12 \n" +
@@ -561,7 +570,8 @@ const file_proto_tamp_v1_adopt_proto_rawDesc = "" +
 	"\vincarnation\x18\f \x01(\aR\vincarnation\x12#\n" +
 	"\rchecked_store\x18\r \x01(\tR\fcheckedStore\x12+\n" +
 	"\ajoining\x18\xac\x02 \x01(\v2\x10.tamp.v1.JoiningR\ajoining\x128\n" +
-	"\adeclare\x18\xd0\x05 \x03(\v2\x1d.tamp.v1.DeclareSchemaRequestR\adeclareB\x14\n" +
+	"\adeclare\x18\xd0\x05 \x03(\v2\x1d.tamp.v1.DeclareSchemaRequestR\adeclare\x12)\n" +
+	"\x10offsets_in_doubt\x18\x8c\x06 \x01(\bR\x0eoffsetsInDoubtB\x14\n" +
 	"\x12_take_over_versionB\v\n" +
 	"\t_borrowedB\x0f\n" +
 	"\r_checked_runs\"h\n" +

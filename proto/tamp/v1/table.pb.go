@@ -663,9 +663,11 @@ type Table struct {
 	// cells and the removal of a file count too. Merges and other ingests do not.
 	GuardedVersion uint64 `protobuf:"varint,750,opt,name=guarded_version,json=guardedVersion,proto3" json:"guarded_version,omitempty"`
 	// Set by GetTable and in a listing, from level 6, if the spec lacks safe_defaults: the refusals of those hold all the same.
-	SafeRefusals  bool `protobuf:"varint,700,opt,name=safe_refusals,json=safeRefusals,proto3" json:"safe_refusals,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SafeRefusals bool `protobuf:"varint,700,opt,name=safe_refusals,json=safeRefusals,proto3" json:"safe_refusals,omitempty"`
+	// Set only by GetTable. Since a recovery or a restore, it takes some producer's commits with offsets only with a read_from. See Offsets.
+	OffsetsInDoubt bool `protobuf:"varint,780,opt,name=offsets_in_doubt,json=offsetsInDoubt,proto3" json:"offsets_in_doubt,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Table) Reset() {
@@ -988,6 +990,13 @@ func (x *Table) GetGuardedVersion() uint64 {
 func (x *Table) GetSafeRefusals() bool {
 	if x != nil {
 		return x.SafeRefusals
+	}
+	return false
+}
+
+func (x *Table) GetOffsetsInDoubt() bool {
+	if x != nil {
+		return x.OffsetsInDoubt
 	}
 	return false
 }
@@ -1720,7 +1729,7 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\aiceberg\x18\xc2\x03 \x01(\v2\x10.tamp.v1.IcebergR\aiceberg\x12:\n" +
 	"\fdownsampling\x18\x90\x03 \x01(\v2\x15.tamp.v1.DownsamplingR\fdownsampling\x12$\n" +
 	"\rsafe_defaults\x18\xd0\x05 \x01(\bR\fsafeDefaults\x12%\n" +
-	"\x05packs\x18\x84\a \x01(\x0e2\x0e.tamp.v1.PacksR\x05packs\"\xef\v\n" +
+	"\x05packs\x18\x84\a \x01(\x0e2\x0e.tamp.v1.PacksR\x05packs\"\x9a\f\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x04spec\x18\x02 \x01(\v2\x12.tamp.v1.TableSpecR\x04spec\x12\x18\n" +
@@ -1766,7 +1775,8 @@ const file_proto_tamp_v1_table_proto_rawDesc = "" +
 	"\x10deletions_paused\x18\xe1\x02 \x01(\bR\x0fdeletionsPaused\x12\x14\n" +
 	"\x05doubt\x18( \x01(\tR\x05doubt\x12(\n" +
 	"\x0fguarded_version\x18\xee\x05 \x01(\x04R\x0eguardedVersion\x12$\n" +
-	"\rsafe_refusals\x18\xbc\x05 \x01(\bR\fsafeRefusals\"|\n" +
+	"\rsafe_refusals\x18\xbc\x05 \x01(\bR\fsafeRefusals\x12)\n" +
+	"\x10offsets_in_doubt\x18\x8c\x06 \x01(\bR\x0eoffsetsInDoubt\"|\n" +
 	"\tRetention\x12\x18\n" +
 	"\aseconds\x18\x01 \x01(\x04R\aseconds\x12\x16\n" +
 	"\x06cutoff\x18\x02 \x01(\x03R\x06cutoff\x12%\n" +

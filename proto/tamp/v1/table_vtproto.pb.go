@@ -345,6 +345,18 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OffsetsInDoubt {
+		i--
+		if m.OffsetsInDoubt {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Dropped {
 		i--
 		if m.Dropped {
@@ -1506,6 +1518,9 @@ func (m *Table) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.GuardedVersion))
 	}
 	if m.Dropped {
+		n += 3
+	}
+	if m.OffsetsInDoubt {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3461,6 +3476,26 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Dropped = bool(v != 0)
+		case 780:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OffsetsInDoubt", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OffsetsInDoubt = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
