@@ -53,17 +53,22 @@ func (c *PathColumns) Add(l Lack) {
 // takesGregorianDays reports whether a copy is to lose Spark's older calendar, in which a path's date was never counted.
 // A file has one calendar for all its columns, and a column has one in all its files. So the older one stays if a file's own
 // days need it, or if the table already has the column in it.
-func (c *PathColumns) takesGregorianDays(l Lack, fields []*columns.Field) bool {
+func (c *PathColumns) takesGregorianDays(l Lack, fields []*columns.Field) (bool, error) {
 	for _, f := range fields {
 		if f.Type.Logical != "DATE" && f.Type.Logical != "TIMESTAMP" {
 			continue
 		}
-		if declared := c.table.Column(f.Name); declared != nil && !declared.Untyped() {
-			return !l.julian && declared.Calendar == ""
+		declared := c.table.Column(f.Name)
+		if declared == nil || declared.Untyped() {
+			return !c.julian, nil
 		}
-		return !c.julian
+		if l.julian && declared.Calendar == "" {
+			return false, fmt.Errorf("its own days are in Spark's older calendar, so the column %q of its path would be too, and the table's is not: "+
+				"import the whole folder into a new table that does not declare that column", f.Name)
+		}
+		return declared.Calendar == "", nil
 	}
-	return false
+	return false, nil
 }
 
 // A Completed file is a copy of one, with the columns that it lacked. It is the first Kept bytes of the original, and then Tail.
@@ -109,7 +114,9 @@ func (c *PathColumns) Complete(l Lack, file io.ReaderAt, size int64) (_ Complete
 		}
 		a.fields = append(a.fields, c.field(v))
 	}
-	a.gregorian = c.takesGregorianDays(l, a.fields)
+	if a.gregorian, err = c.takesGregorianDays(l, a.fields); err != nil {
+		return Completed{}, err
+	}
 	kept := size - int64(trailerBytes+len(encoded))
 	a.file.add(file, column.Extent{Length: kept})
 	if encoded, err = a.extend(encoded); err != nil {

@@ -4,18 +4,23 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
+	pq "github.com/parquet-go/parquet-go"
 	"pgregory.net/rapid"
 
 	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/format/parquet"
 	"github.com/quarrystone/tamp/internal/columns"
 	"github.com/quarrystone/tamp/internal/core/predicate"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
+	"github.com/quarrystone/tamp/worker"
 )
 
 // deleteRows has the next merge delete from the runs so far. The predicate, and both keys, may be empty.
@@ -59,6 +64,19 @@ func linesOf[T any](rows []T) string {
 		_ = json.NewEncoder(&lines).Encode(row)
 	}
 	return lines.String()
+}
+
+func TestKnownBugADeletionWaitsForAFileThatCannotBeMerged(t *testing.T) {
+	tb := newestWinsTable("")
+	index := pq.KeyValueMetadata("pandas", `{"index_columns":["k"],"columns":[{"name":"k","field_name":"k"}]}`)
+	tb.mustIngest(t, fileWith(t, []correction{{K: 1}, {K: 2}}, index), fileOf(t, correction{K: 2}))
+	tb.runs[0].Position, tb.runs[1].Position = 1, 2
+	tb.deleteRows(t, "k = 1", "", "")
+	_, wrong := tb.tryMerge(tb.runs)
+	if wrong != nil && (!errors.Is(wrong, worker.ErrUnfit) || !strings.Contains(wrong.Error(), "with an index")) {
+		t.Fatal(wrong)
+	}
+	known.Bug(t, wrong)
 }
 
 func TestOneRewriteEqualsItsDeletesInTurn(t *testing.T) {

@@ -97,7 +97,12 @@ func TestACodecThatTheCatalogCannotReadIsRefusedOrHidden(t *testing.T) {
 	}
 	create(http.StatusBadRequest, "avro", "zstd")
 	create(http.StatusBadRequest, "avro", "snappy")
-	create(http.StatusBadRequest, "parquet", "lz4")
+	create(http.StatusBadRequest, "avro", "none")
+	create(http.StatusBadRequest, "parquet", "lzo")
+	create(http.StatusOK, "parquet", "lz4")
+	if properties := fmt.Sprint(r.metadataIn(r.wants(http.StatusOK, "/parquetlz4", ""))["properties"]); !strings.Contains(properties, "lz4_raw") {
+		t.Errorf("a table that asked for lz4 has the properties %s", properties)
+	}
 	create(http.StatusOK, "avro", "gzip")
 	create(http.StatusOK, "parquet", "zstd")
 }

@@ -8,6 +8,6 @@
 
 **Fix.** The copy says that its days are Gregorian, unless some imported file has days of its own in the older calendar, or the table already has the column in it. A file has one calendar for all its dates, so those cases stay as they were.
 
-**Cost.** None.
+**Cost.** If the folder's files gain dates of their own after a first import, a later import is refused, and says to use a new table.
 
 **Test.** `test_a_paths_date_does_not_take_sparks_older_calendar`, and `test_a_paths_date_keeps_the_calendar_that_another_files_own_days_need`.

@@ -71,16 +71,18 @@ def mended_footer(
 
     counts has other counts of values for some chunks, by row group and leaf.
     """
-    metadata = _thrift.of_footer(footer)
-    metadata[_FILE_ROWS] = _thrift.I64, rows_in(footer) if rows is None else rows
+    encoded, rows = _thrift.bytes_of_footer(footer), rows_in(footer) if rows is None else rows
+    if statistics:
+        in_chunk: _thrift.Cuts = {_CHUNK_METADATA: {_STATISTICS: None}, _COLUMN_INDEX: None, _COLUMN_INDEX + 1: None}
+        encoded = _thrift.without(encoded, {_FILE_GROUPS: {_GROUP_CHUNKS: in_chunk}})
+    if rows == footer.num_rows and not types and not counts:
+        return _thrift.as_footer(encoded)
+    metadata = _thrift.Reader(encoded).struct()
+    metadata[_FILE_ROWS] = _thrift.I64, rows
     if types and _FILE_ENTRIES in metadata:
         entries = metadata[_FILE_ENTRIES][1][1]
         entries[:] = [entry for entry in entries if entry[_ENTRY_KEY][1] != b"ARROW:schema"]
     groups = metadata[_FILE_GROUPS][1][1]
-    for chunk in (chunk for group in groups for chunk in group[_GROUP_CHUNKS][1][1]) if statistics else ():
-        chunk[_CHUNK_METADATA][1].pop(_STATISTICS, None)
-        chunk.pop(_COLUMN_INDEX, None)
-        chunk.pop(_COLUMN_INDEX + 1, None)
     for (group, leaf), count in (counts or {}).items():
         groups[group][_GROUP_CHUNKS][1][1][leaf][_CHUNK_METADATA][1][_VALUES] = _thrift.I64, count
     return _thrift.as_footer(metadata)

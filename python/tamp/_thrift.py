@@ -13,6 +13,9 @@ import pyarrow.parquet as pq
 MAGIC = b"PAR1"
 
 Struct = dict[int, tuple[int, Any]]
+# By a field's number, None to leave it out, or the cuts to make in its struct or in each of its list of structs.
+Cuts = dict[int, "Cuts | None"]
+_KEPT: Cuts = {}
 
 TRUE, FALSE, BYTE, I16, I32, I64, DOUBLE, BINARY, LIST = range(1, 10)
 STRUCT = 12
@@ -32,23 +35,23 @@ class Reader:
         number = 0
         while header := self._byte():
             step, kind = header >> 4, header & 15
-            number = number + step if step else self._integer()
+            number = number + step if step else self.integer()
             # A boolean field's value is its type.
             fields[number] = kind, None if kind in (TRUE, FALSE) else self._value(kind)
         return fields
 
     def _value(self, kind: int) -> Any:
         if kind in (I16, I32, I64):
-            return self._integer()
+            return self.integer()
         if kind in (TRUE, FALSE, BYTE):
             return self._byte()
         if kind in (BINARY, DOUBLE):
-            length = self._varint() if kind == BINARY else 8
+            length = self.varint() if kind == BINARY else 8
             self.at += length
             return self._data[self.at - length : self.at]
         if kind == LIST:
             count, element = divmod(self._byte(), 16)
-            return element, [self._value(element) for _ in range(self._varint() if count == _LONG_LIST else count)]
+            return element, [self._value(element) for _ in range(self.varint() if count == _LONG_LIST else count)]
         if kind == STRUCT:
             return self.struct()
         raise ValueError(f"Parquet uses no Thrift type {kind}")
@@ -57,7 +60,7 @@ class Reader:
         self.at += 1
         return self._data[self.at - 1]
 
-    def _varint(self) -> int:
+    def varint(self) -> int:
         value = 0
         for shift in range(0, 70, 7):
             byte = self._byte()
@@ -66,20 +69,91 @@ class Reader:
                 return value
         raise ValueError("a number has over 64 bits")
 
-    def _integer(self) -> int:
-        zigzag = self._varint()
+    def integer(self) -> int:
+        zigzag = self.varint()
         return (zigzag >> 1) ^ -(zigzag & 1)
 
 
-def of_footer(footer: pq.FileMetaData) -> Struct:
+def bytes_of_footer(footer: pq.FileMetaData) -> bytes:
     file = pa.BufferOutputStream()
     footer.write_metadata_file(file)
-    return Reader(file.getvalue().to_pybytes(), len(MAGIC)).struct()
+    return bytes(file.getvalue()[len(MAGIC) : -4 - len(MAGIC)].to_pybytes())
 
 
-def as_footer(metadata: Struct) -> bytes:
+def of_footer(footer: pq.FileMetaData) -> Struct:
+    return Reader(bytes_of_footer(footer)).struct()
+
+
+def without(struct: bytes, cuts: Cuts) -> bytes:
+    """Leaves fields out of a sound struct. It builds no values, so it is several times faster than a Reader and encode."""
+    _copy(struct, 0, cuts, out := bytearray())
+    return bytes(out)
+
+
+def _copy(data: bytes, at: int, cuts: Cuts, out: bytearray) -> int:
+    number = last = 0
+    while header := data[at]:
+        kind, start = header & 15, at + 1
+        if header > 15:
+            number += header >> 4
+        else:
+            reader = Reader(data, start)
+            number, start = reader.integer(), reader.at
+        if (inner := cuts.get(number, _KEPT)) is None:
+            at = _end_of(data, start, kind)
+            continue
+        if 0 < number - last < 16:
+            out.append((number - last) << 4 | kind)
+        else:
+            out += bytes([kind]) + _encode(I16, number)
+        last = number
+        if inner is _KEPT:
+            at = _end_of(data, start, kind)
+            out += data[start:at]
+            continue
+        count, at = _length_of_list(data, start) if kind == LIST else (1, start)
+        out += data[start:at]
+        for _ in range(count):
+            at = _copy(data, at, inner, out)
+    out.append(0)
+    return at + 1
+
+
+def _length_of_list(data: bytes, at: int) -> tuple[int, int]:
+    """Also returns where the elements start."""
+    if data[at] >> 4 < _LONG_LIST:
+        return data[at] >> 4, at + 1
+    reader = Reader(data, at + 1)
+    return reader.varint(), reader.at
+
+
+def _end_of(data: bytes, at: int, kind: int) -> int:
+    """Takes the start of a field's value."""
+    if I16 <= kind <= I64:
+        while data[at] > 127:
+            at += 1
+        return at + 1
+    if kind == STRUCT:
+        while header := data[at]:
+            at = _end_of(data, at + 1 if header > 15 else _end_of(data, at + 1, I16), header & 15)
+        return at + 1
+    if kind == BINARY:
+        if data[at] < 128:
+            return at + 1 + data[at]
+        reader = Reader(data, at)
+        return reader.varint() + reader.at
+    if kind == LIST:
+        element = max(data[at] & 15, BYTE)  # In a list, a boolean takes a byte.
+        count, at = _length_of_list(data, at)
+        for _ in range(count):
+            at = _end_of(data, at, element)
+        return at
+    return at + {TRUE: 0, FALSE: 0, BYTE: 1, DOUBLE: 8}[kind]
+
+
+def as_footer(metadata: Struct | bytes) -> bytes:
     """Returns the end of a file."""
-    footer = encode(metadata)
+    footer = metadata if isinstance(metadata, bytes) else encode(metadata)
     return footer + len(footer).to_bytes(4, "little") + MAGIC
 
 

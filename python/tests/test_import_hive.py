@@ -184,6 +184,16 @@ def test_a_paths_date_keeps_the_calendar_that_another_files_own_days_need(lake: 
     lake.take()
 
 
+def test_a_later_file_whose_days_need_another_calendar_is_refused_with_the_cure(lake: Lake) -> None:
+    lake.create()
+    metadata = {"org.apache.spark.version": "2.4.8"}
+    lake.put("day=2026-01-05/a.parquet", pa.table({"k": [1]}, metadata=metadata))
+    lake.take()
+    lake.put("day=2026-01-06/a.parquet", pa.table({"k": [2], "born": [DAY]}, metadata=metadata))
+    lake.upload()
+    assert "import the whole folder into a new table" in (outcome := lake.run()), outcome
+
+
 def test_a_prefix_inside_a_partition_has_its_column_too(lake: Lake) -> None:
     lake.create()
     lake.put("shop=7/0.parquet")

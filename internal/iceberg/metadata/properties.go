@@ -26,11 +26,19 @@ var fixedProperties = map[string]string{
 var unsafeProperty = regexp.MustCompile(`^(write\.((data|metadata|folder-storage|object-storage)\.path|(py-)?location-provider\.impl|wap\..*|metadata\.metrics\..*)|` +
 	`schema\.name-mapping\..*|encryption\..*)$`)
 
-// readableCodecs has the values of each property with which the catalog can read what an engine writes. Java's lz4 is Hadoop's older one.
+// readableCodecs has the values of each property with which the catalog can read what an engine writes.
 var readableCodecs = map[string][]string{
-	"write.avro.compression-codec":     {"gzip", "deflate", "uncompressed", "null", "none"},
-	"write.manifest.compression-codec": {"gzip", "deflate", "uncompressed", "null", "none"},
+	"write.avro.compression-codec":     {"gzip", "deflate", "uncompressed", "null"},
+	"write.manifest.compression-codec": {"gzip", "deflate", "uncompressed", "null"},
 	"write.parquet.compression-codec":  {"zstd", "snappy", "gzip", "brotli", "lz4_raw", "uncompressed", "none"},
+}
+
+// unambiguous spells Parquet's "lz4" as pyiceberg means it. Java would write Hadoop's older codec of that name.
+func unambiguous(key, value string) string {
+	if key == "write.parquet.compression-codec" && strings.EqualFold(value, "lz4") {
+		return "lz4_raw"
+	}
+	return value
 }
 
 func isUnreadableCodec(key, value string) bool {
@@ -45,7 +53,7 @@ func KeptProperties(asked map[string]string) (string, error) {
 		if key == "format-version" {
 			fixed, isFixed = strconv.Itoa(FormatVersion), true
 		}
-		switch value := asked[key]; {
+		switch value := unambiguous(key, asked[key]); {
 		case isFixed && !strings.EqualFold(value, fixed):
 			return "", fmt.Errorf("the property %q is %q in every Tamp table, and cannot be %.100q", key, fixed, value)
 		case isFixed:
@@ -72,7 +80,9 @@ func shownProperties(creation *tampv1.IcebergCreation) (map[string]string, error
 		}
 	}
 	all := map[string]string{}
-	maps.Copy(all, own)
+	for key, value := range own {
+		all[key] = unambiguous(key, value)
+	}
 	maps.DeleteFunc(all, isUnreadableCodec) // Earlier releases kept them.
 	maps.Copy(all, fixedProperties)
 	return all, nil
