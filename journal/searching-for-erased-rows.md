@@ -30,5 +30,3 @@ Its first run found [an eleventh way](bugs/erased-beside-its-own-request.md). It
 - Taking *erased* back at every refused replay would do so whenever a writer of the table restarts. Each such pack lasts for a round of backups, so a writer that restarts daily would keep every deletion from being erased.
 - Letting the search count any pack with an uncommitted file has the same fault.
 - The right test is whether the replayed commit is older than the deletion. A producer's record has no version or time of its commits, so that needs a new field in it.
-
-**A rollback** is noticed only at the leader's next look at its chain, so *erased* can be stale for that long.

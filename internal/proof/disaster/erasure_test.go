@@ -11,6 +11,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/quarrystone/tamp/internal/dev/local"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
 // awaitDeletion ends all backups and releases all imported files, as time and an operator would, until a table's deletions say something.
@@ -169,5 +170,24 @@ func TestRowsAreNoLongerErasedOnceARollbackOfTheStoreIsNoticed(t *testing.T) {
 	})
 	if paths := r.store.holdersOfKey(); len(paths) > 0 {
 		t.Errorf("the key is called erased, and is in %v", paths)
+	}
+}
+
+// The store lease is long, so the idle leader would not look at the store for most of a minute.
+func TestRowsAreNotCalledErasedJustAfterARollback(t *testing.T) {
+	config := oneNode
+	config.Settings = &tampv1.Settings{StoreLeaseMs: new(uint64(120_000))}
+	r := start(t, config)
+	r.add(r.createTable("t"), personalKey, 1)
+	r.awaitShipped()
+	earlier := r.store.contents("")
+	must(t, r.AddWorkers(1))
+	r.deleteKey("t", personalKey)
+	r.awaitDeletion("t", "erased")
+	r.awaitShipped()
+	r.store.rollBack(earlier)
+	// A shard that has noticed may refuse the call.
+	if listed, _ := r.run("", "table", "deletions", "t"); strings.Contains(listed, "erased") {
+		t.Errorf("the store has the key again, and the deletions are:\n%s", listed)
 	}
 }

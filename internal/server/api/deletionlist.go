@@ -98,6 +98,7 @@ func (s *Service) ownDeletions(ctx context.Context, req *tampv1.ListDeletionsReq
 					}
 				}
 			}
+			defer func() { s.doubtErasures(ctx, shard, list.GetDeletions()) }()
 			if req.Id == 0 {
 				return s.withTable(ctx, shard, req.Table, describe)
 			}
