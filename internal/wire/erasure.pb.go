@@ -292,7 +292,9 @@ type ErasureStep struct {
 	//	*ErasureStep_Purge
 	//	*ErasureStep_Searched
 	//	*ErasureStep_BucketKeeps
-	Step          isErasureStep_Step `protobuf_oneof:"step"`
+	Step isErasureStep_Step `protobuf_oneof:"step"`
+	// From level 6, with ask: the ledger's hashes of paths that the table may have imported.
+	PathHashes    []uint64 `protobuf:"fixed64,740,rep,packed,name=path_hashes,json=pathHashes,proto3" json:"path_hashes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -375,6 +377,13 @@ func (x *ErasureStep) GetBucketKeeps() string {
 		}
 	}
 	return ""
+}
+
+func (x *ErasureStep) GetPathHashes() []uint64 {
+	if x != nil {
+		return x.PathHashes
+	}
+	return nil
 }
 
 type isErasureStep_Step interface {
@@ -589,7 +598,11 @@ type ErasureOutcome struct {
 	Purges  *Purges                `protobuf:"bytes,1,opt,name=purges,proto3" json:"purges,omitempty"`
 	Remains *v1.TableCopy          `protobuf:"bytes,2,opt,name=remains,proto3" json:"remains,omitempty"`
 	// From level 6, with remains: those under which the shard has issued tokens.
-	Incarnations  []uint32 `protobuf:"fixed32,740,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
+	Incarnations []uint32 `protobuf:"fixed32,740,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
+	// From level 6, with remains: the table's hidden folder, if it has imported files.
+	ImportedUnder *string `protobuf:"bytes,741,opt,name=imported_under,json=importedUnder,proto3,oneof" json:"imported_under,omitempty"`
+	// The index of the first of the step's path_hashes that the table has imported.
+	FirstImported *uint32 `protobuf:"varint,742,opt,name=first_imported,json=firstImported,proto3,oneof" json:"first_imported,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -645,6 +658,118 @@ func (x *ErasureOutcome) GetIncarnations() []uint32 {
 	return nil
 }
 
+func (x *ErasureOutcome) GetImportedUnder() string {
+	if x != nil && x.ImportedUnder != nil {
+		return *x.ImportedUnder
+	}
+	return ""
+}
+
+func (x *ErasureOutcome) GetFirstImported() uint32 {
+	if x != nil && x.FirstImported != nil {
+		return *x.FirstImported
+	}
+	return 0
+}
+
+// From level 6: where the tables that a shard has forgotten imported from, by rising id.
+type ImportedFolders struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	All           []*ImportedFolder      `protobuf:"bytes,1,rep,name=all,proto3" json:"all,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportedFolders) Reset() {
+	*x = ImportedFolders{}
+	mi := &file_internal_wire_erasure_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportedFolders) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportedFolders) ProtoMessage() {}
+
+func (x *ImportedFolders) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_erasure_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportedFolders.ProtoReflect.Descriptor instead.
+func (*ImportedFolders) Descriptor() ([]byte, []int) {
+	return file_internal_wire_erasure_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ImportedFolders) GetAll() []*ImportedFolder {
+	if x != nil {
+		return x.All
+	}
+	return nil
+}
+
+type ImportedFolder struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
+	// It has a hash of each name.
+	Folder        string `protobuf:"bytes,2,opt,name=folder,proto3" json:"folder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportedFolder) Reset() {
+	*x = ImportedFolder{}
+	mi := &file_internal_wire_erasure_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportedFolder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportedFolder) ProtoMessage() {}
+
+func (x *ImportedFolder) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_erasure_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportedFolder.ProtoReflect.Descriptor instead.
+func (*ImportedFolder) Descriptor() ([]byte, []int) {
+	return file_internal_wire_erasure_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ImportedFolder) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *ImportedFolder) GetFolder() string {
+	if x != nil {
+		return x.Folder
+	}
+	return ""
+}
+
 var File_internal_wire_erasure_proto protoreflect.FileDescriptor
 
 const file_internal_wire_erasure_proto_rawDesc = "" +
@@ -668,14 +793,16 @@ const file_internal_wire_erasure_proto_rawDesc = "" +
 	"\n" +
 	"ShardPurge\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\"\xce\x01\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"\xf0\x01\n" +
 	"\vErasureStep\x12\x1d\n" +
 	"\n" +
 	"store_mark\x18\x01 \x01(\x06R\tstoreMark\x12\x12\n" +
 	"\x03ask\x18\x02 \x01(\x04H\x00R\x03ask\x12(\n" +
 	"\x05purge\x18\x03 \x01(\v2\x10.tamp.wire.PurgeH\x00R\x05purge\x125\n" +
 	"\bsearched\x18\x04 \x01(\v2\x17.tamp.wire.SearchResultH\x00R\bsearched\x12#\n" +
-	"\fbucket_keeps\x18\x05 \x01(\tH\x00R\vbucketKeepsB\x06\n" +
+	"\fbucket_keeps\x18\x05 \x01(\tH\x00R\vbucketKeeps\x12 \n" +
+	"\vpath_hashes\x18\xe4\x05 \x03(\x06R\n" +
+	"pathHashesB\x06\n" +
 	"\x04step\"7\n" +
 	"\x05Purge\x12.\n" +
 	"\x06tables\x18\x01 \x03(\v2\x16.tamp.wire.PurgedTableR\x06tables\"\x9c\x01\n" +
@@ -687,11 +814,20 @@ const file_internal_wire_erasure_proto_rawDesc = "" +
 	"\fSearchResult\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x1a\n" +
 	"\brequests\x18\x02 \x03(\x06R\brequests\x12\x14\n" +
-	"\x05found\x18\x03 \x01(\tR\x05found\"\x8e\x01\n" +
+	"\x05found\x18\x03 \x01(\tR\x05found\"\x8e\x02\n" +
 	"\x0eErasureOutcome\x12)\n" +
 	"\x06purges\x18\x01 \x01(\v2\x11.tamp.wire.PurgesR\x06purges\x12,\n" +
 	"\aremains\x18\x02 \x01(\v2\x12.tamp.v1.TableCopyR\aremains\x12#\n" +
-	"\fincarnations\x18\xe4\x05 \x03(\aR\fincarnationsB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
+	"\fincarnations\x18\xe4\x05 \x03(\aR\fincarnations\x12+\n" +
+	"\x0eimported_under\x18\xe5\x05 \x01(\tH\x00R\rimportedUnder\x88\x01\x01\x12+\n" +
+	"\x0efirst_imported\x18\xe6\x05 \x01(\rH\x01R\rfirstImported\x88\x01\x01B\x11\n" +
+	"\x0f_imported_underB\x11\n" +
+	"\x0f_first_imported\">\n" +
+	"\x0fImportedFolders\x12+\n" +
+	"\x03all\x18\x01 \x03(\v2\x19.tamp.wire.ImportedFolderR\x03all\">\n" +
+	"\x0eImportedFolder\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x16\n" +
+	"\x06folder\x18\x02 \x01(\tR\x06folderB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_erasure_proto_rawDescOnce sync.Once
@@ -705,7 +841,7 @@ func file_internal_wire_erasure_proto_rawDescGZIP() []byte {
 	return file_internal_wire_erasure_proto_rawDescData
 }
 
-var file_internal_wire_erasure_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_wire_erasure_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_wire_erasure_proto_goTypes = []any{
 	(*Purges)(nil),          // 0: tamp.wire.Purges
 	(*CleanCheckpoint)(nil), // 1: tamp.wire.CleanCheckpoint
@@ -716,22 +852,25 @@ var file_internal_wire_erasure_proto_goTypes = []any{
 	(*PurgedTable)(nil),     // 6: tamp.wire.PurgedTable
 	(*SearchResult)(nil),    // 7: tamp.wire.SearchResult
 	(*ErasureOutcome)(nil),  // 8: tamp.wire.ErasureOutcome
-	(*v1.TableCopy)(nil),    // 9: tamp.v1.TableCopy
+	(*ImportedFolders)(nil), // 9: tamp.wire.ImportedFolders
+	(*ImportedFolder)(nil),  // 10: tamp.wire.ImportedFolder
+	(*v1.TableCopy)(nil),    // 11: tamp.v1.TableCopy
 }
 var file_internal_wire_erasure_proto_depIdxs = []int32{
-	1, // 0: tamp.wire.Purges.checkpoints:type_name -> tamp.wire.CleanCheckpoint
-	3, // 1: tamp.wire.Erasure.purges:type_name -> tamp.wire.ShardPurge
-	5, // 2: tamp.wire.ErasureStep.purge:type_name -> tamp.wire.Purge
-	7, // 3: tamp.wire.ErasureStep.searched:type_name -> tamp.wire.SearchResult
-	6, // 4: tamp.wire.Purge.tables:type_name -> tamp.wire.PurgedTable
-	3, // 5: tamp.wire.PurgedTable.elsewhere:type_name -> tamp.wire.ShardPurge
-	0, // 6: tamp.wire.ErasureOutcome.purges:type_name -> tamp.wire.Purges
-	9, // 7: tamp.wire.ErasureOutcome.remains:type_name -> tamp.v1.TableCopy
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	1,  // 0: tamp.wire.Purges.checkpoints:type_name -> tamp.wire.CleanCheckpoint
+	3,  // 1: tamp.wire.Erasure.purges:type_name -> tamp.wire.ShardPurge
+	5,  // 2: tamp.wire.ErasureStep.purge:type_name -> tamp.wire.Purge
+	7,  // 3: tamp.wire.ErasureStep.searched:type_name -> tamp.wire.SearchResult
+	6,  // 4: tamp.wire.Purge.tables:type_name -> tamp.wire.PurgedTable
+	3,  // 5: tamp.wire.PurgedTable.elsewhere:type_name -> tamp.wire.ShardPurge
+	0,  // 6: tamp.wire.ErasureOutcome.purges:type_name -> tamp.wire.Purges
+	11, // 7: tamp.wire.ErasureOutcome.remains:type_name -> tamp.v1.TableCopy
+	10, // 8: tamp.wire.ImportedFolders.all:type_name -> tamp.wire.ImportedFolder
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_erasure_proto_init() }
@@ -745,13 +884,14 @@ func file_internal_wire_erasure_proto_init() {
 		(*ErasureStep_Searched)(nil),
 		(*ErasureStep_BucketKeeps)(nil),
 	}
+	file_internal_wire_erasure_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_erasure_proto_rawDesc), len(file_internal_wire_erasure_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -21,6 +21,7 @@ package erasure
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -235,6 +236,9 @@ func (e *eraser) askBucket(ctx context.Context, v *view, store Store) error {
 
 func (e *eraser) log(ctx context.Context, shard uint32, step *wire.ErasureStep) (*wire.ErasureOutcome, error) {
 	outcome, err := e.shard.Log(ctx, shard, &wire.Command{Level: catalog.LevelOfErasureStep(step), Op: &wire.Command_Erasure{Erasure: step}})
+	if err == nil && outcome.GetErasure() == nil {
+		err = fmt.Errorf("shard %d did not take a step of an erasure: %v", shard, outcome)
+	}
 	return outcome.GetErasure(), err
 }
 

@@ -252,3 +252,37 @@ func TestOldVersionsHoldADeletionUntilTheyExpire(t *testing.T) {
 		w.wantErased()
 	})
 }
+
+func TestTheOriginalsOfADroppedSourcesImportHoldADeletion(t *testing.T) {
+	inWorld(t, func(w *world) {
+		source := w.Table("source")
+		for source.Shard == w.Table("t").Shard {
+			source = w.Table(source.Name + "x")
+		}
+		id := w.create(&tampv1.TableSpec{Name: source.Name}).Info().Id
+		copied := rules.ImportCopies("tamp", catalog.TableID(id)) + "old/z"
+		w.put("old/z")
+		w.put(copied)
+		w.Store.Edit(func(d onebox.Disk) {
+			for i := range 1500 {
+				d[fmt.Sprint("old/unrelated-", i)] = []byte("x")
+			}
+		})
+		source.Do(&wire.Command{Op: &wire.Command_Import{Import: &tampv1.ImportRequest{Table: source.Name, Id: id, Runs: []*tampv1.Run{fileWithSecret(copied)}}}})
+		w.createTable(id)
+		w.ingest(w.Table("t"))
+		source.Drop()
+		time.Sleep(time.Minute)
+		source.Do(&wire.Command{Op: &wire.Command_ReleaseUnneeded{ReleaseUnneeded: &tampv1.ReleaseUnneededRequest{Id: id, Through: 1}}})
+		time.Sleep(3 * time.Minute)
+		w.Look(source.Shard, func(c *catalog.Reader) {
+			if c.TableByID(catalog.TableID(id)) != nil {
+				w.Error("the source is not yet forgotten")
+			}
+		})
+		w.deleteSecret()
+		if w.wantErased(); len(w.Store.Paths("old/")) != 1500 {
+			w.Error("the deletion has named an unrelated object")
+		}
+	})
+}

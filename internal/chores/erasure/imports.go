@@ -8,7 +8,9 @@ import (
 	"io/fs"
 	"strings"
 
+	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/wire"
 )
 
 // This file searches outside the cluster's root. Tamp only names what it finds there, since another program may have used the path again.
@@ -28,12 +30,51 @@ func (s *search) imports(ctx context.Context) (string, error) {
 	if s.inventory.ImportedUnder == nil {
 		return "", nil
 	}
-	folder, exists, err := s.findFolder(ctx, *s.inventory.ImportedUnder)
+	return s.firstInImported(ctx, *s.inventory.ImportedUnder, s.judgeImported)
+}
+
+func (s *search) firstInImported(ctx context.Context, hidden string, judge judge) (string, error) {
+	folder, exists, err := s.findFolder(ctx, hidden)
 	found := ""
 	if exists {
-		found, err = s.firstOutsideRoot(ctx, folder)
+		found, err = s.firstOutsideRoot(ctx, folder, judge)
 	}
 	return orUnlistable(found, err, folder)
+}
+
+// One entry of a source's shard asks about so many objects.
+const objectsPerQuestion = 1000
+
+// importsOfSource looks for what a dropped source imported, and for the originals of its copies. Only its shard has their hashes.
+func (s *search) importsOfSource(ctx context.Context, t source) (found string, failure error) {
+	var paths []string
+	ask := func() {
+		step := &wire.ErasureStep{Step: &wire.ErasureStep_Ask{Ask: uint64(t.id)}}
+		for _, path := range paths {
+			step.PathHashes = append(step.PathHashes, catalog.HashInLedger(path), catalog.HashInLedger(rules.ImportCopies(s.root, t.id)+path))
+		}
+		answer, err := s.log(ctx, t.shard, step)
+		if failure = err; err == nil && answer.FirstImported != nil {
+			found = fmt.Sprintf("%q, which was imported or copied by a dropped table that had these rows: delete it", paths[answer.GetFirstImported()/2])
+		}
+		paths = nil
+	}
+	unlistable, err := s.firstInImported(ctx, *t.importedUnder, func(path string) string {
+		if paths = append(paths, path); len(paths) == objectsPerQuestion && found == "" && failure == nil {
+			ask()
+		}
+		if found != "" || failure != nil {
+			return "which ends the listing"
+		}
+		return ""
+	})
+	if found == "" && failure == nil && len(paths) > 0 {
+		ask()
+	}
+	if found != "" || failure != nil {
+		return found, failure
+	}
+	return unlistable, err
 }
 
 func orUnlistable(found string, err error, folder string) (string, error) {
@@ -78,23 +119,23 @@ func (s *search) findFolder(ctx context.Context, hidden string) (folder string, 
 }
 
 // firstOutsideRoot does not list the cluster's own folders, which may have millions of objects.
-func (s *search) firstOutsideRoot(ctx context.Context, folder string) (found string, err error) {
+func (s *search) firstOutsideRoot(ctx context.Context, folder string, judge judge) (found string, err error) {
 	switch {
 	case folder == s.root+"/", folder == rules.AllImportCopies(s.root):
 		return "", nil
 	case !strings.HasPrefix(s.root, folder):
-		return s.first(ctx, s.judgeImported, folder)
+		return s.first(ctx, judge, folder)
 	}
 	var subfolders []string
 	err = s.store.WalkChildren(ctx, folder, func(path string) {
 		if strings.HasSuffix(path, "/") && len(path) > len(folder) {
 			subfolders = append(subfolders, path)
-		} else if why := s.judgeImported(path); why != "" && found == "" {
+		} else if why := judge(path); why != "" && found == "" {
 			found = fmt.Sprintf("%q, %s", path, why)
 		}
 	})
 	for i := 0; i < len(subfolders) && found == "" && err == nil; i++ {
-		found, err = s.firstOutsideRoot(ctx, subfolders[i])
+		found, err = s.firstOutsideRoot(ctx, subfolders[i], judge)
 	}
 	return found, err
 }

@@ -190,6 +190,9 @@ func (s *search) droppedTables(ctx context.Context) (string, error) {
 		if found == "" && err == nil {
 			found, err = s.firstInEditions(ctx, t.id, t.incarnations, func(rules.EditionName) bool { return true })
 		}
+		if found == "" && err == nil && t.importedUnder != nil {
+			found, err = s.importsOfSource(ctx, t)
+		}
 		if found != "" || err != nil {
 			return found, err
 		}

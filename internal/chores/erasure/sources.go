@@ -22,6 +22,8 @@ type source struct {
 	isDropped, hasFiles bool
 	// incarnations are its shard's. They are known from level 6.
 	incarnations []uint32
+	// importedUnder is its hidden folder, or nil if it has imported nothing. That too is known from level 6.
+	importedUnder *string
 }
 
 func (e *eraser) sourcesOf(ctx context.Context, work catalog.ErasureWork) (all []source, _ error) {
@@ -33,7 +35,7 @@ func (e *eraser) sourcesOf(ctx context.Context, work catalog.ErasureWork) (all [
 			return nil, err
 		}
 		remains := answer.GetRemains()
-		all = append(all, source{id, shard, remains.GetDropped(), remains.GetKeptBy() != "", answer.GetIncarnations()})
+		all = append(all, source{id, shard, remains.GetDropped(), remains.GetKeptBy() != "", answer.GetIncarnations(), answer.ImportedUnder})
 		id, seen = catalog.TableID(remains.GetSource()), append(seen, id)
 	}
 	return all, nil

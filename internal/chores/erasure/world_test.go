@@ -38,7 +38,7 @@ func inWorld(t *testing.T, test func(*world)) {
 }
 
 func newWorld(t *testing.T, env chores.Env) *world {
-	settings := &tampv1.Settings{BackupEveryMs: 20_000, BackupsKept: 1, LeaseMs: 600_000}
+	settings := &tampv1.Settings{BackupEveryMs: 20_000, BackupsKept: 1, LeaseMs: 600_000, VerdictMemoryMs: 60_000}
 	return &world{T: t, Cluster: onebox.New(t, onebox.Options{Members: 3, Shards: 2, Settings: settings, Env: env})}
 }
 

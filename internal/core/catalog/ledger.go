@@ -45,6 +45,9 @@ func init() {
 	})
 }
 
+// HashInLedger returns what the ledger knows a path by.
+func HashInLedger(path string) uint64 { return xxhash.Sum64String(path) }
+
 func (l *ledger) find(hash uint64) (ledgerEntry, bool) {
 	v := l.entries.Get(hash)
 	return ledgerEntry{TableID(v[0]), v[1]}, v != hashtrie.Value{}

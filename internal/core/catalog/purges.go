@@ -35,13 +35,13 @@ var purges = registerRecord("purges", func(_ *shardState, p *wire.Purges) error 
 func init() {
 	register[*wire.Command_Erasure]((*wire.Command).GetErasure, command[*wire.ErasureStep]{
 		gate: (*shardState).RefuseWrite, check: unchecked[*wire.ErasureStep], apply: (*applier).erasureStep,
-		level: LevelOfErasureStep,
+		needs: (*lookahead).needsOfErasureStep, level: LevelOfErasureStep,
 	})
 }
 
 // LevelOfErasureStep returns the level that a step needs.
 func LevelOfErasureStep(step *wire.ErasureStep) uint32 {
-	if slices.ContainsFunc(step.GetPurge().GetTables(), func(t *wire.PurgedTable) bool { return len(t.LivingSources) > 0 }) {
+	if len(step.GetPathHashes()) > 0 || slices.ContainsFunc(step.GetPurge().GetTables(), func(t *wire.PurgedTable) bool { return len(t.LivingSources) > 0 }) {
 		return wire.Level6
 	}
 	return wire.Level5
@@ -85,6 +85,7 @@ func (ap *applier) erasureStep(step *wire.ErasureStep) *wire.Outcome {
 	case *wire.ErasureStep_Ask:
 		if outcome.Remains = ap.Remains(TableID(op.Ask), 0); ap.Level() >= wire.Level6 {
 			outcome.Incarnations = ap.ownIncarnations()
+			ap.describeImports(TableID(op.Ask), step.PathHashes, outcome)
 		}
 	case *wire.ErasureStep_Purge:
 		if isCurrent || len(op.Purge.GetTables()) == 0 {
