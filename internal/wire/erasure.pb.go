@@ -603,6 +603,8 @@ type ErasureOutcome struct {
 	ImportedUnder *string `protobuf:"bytes,741,opt,name=imported_under,json=importedUnder,proto3,oneof" json:"imported_under,omitempty"`
 	// The index of the first of the step's path_hashes that the table has imported.
 	FirstImported *uint32 `protobuf:"varint,742,opt,name=first_imported,json=firstImported,proto3,oneof" json:"first_imported,omitempty"`
+	// From level 6, with remains: no pack with a later first token has the table's rows.
+	PacksThrough  uint64 `protobuf:"varint,743,opt,name=packs_through,json=packsThrough,proto3" json:"packs_through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -672,10 +674,19 @@ func (x *ErasureOutcome) GetFirstImported() uint32 {
 	return 0
 }
 
+func (x *ErasureOutcome) GetPacksThrough() uint64 {
+	if x != nil {
+		return x.PacksThrough
+	}
+	return 0
+}
+
 // From level 6: where the tables that a shard has forgotten imported from, by rising id.
 type ImportedFolders struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	All           []*ImportedFolder      `protobuf:"bytes,1,rep,name=all,proto3" json:"all,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	All   []*ImportedFolder      `protobuf:"bytes,1,rep,name=all,proto3" json:"all,omitempty"`
+	// No pack with a later first token has the rows of any forgotten table.
+	PacksThrough  uint64 `protobuf:"varint,2,opt,name=packs_through,json=packsThrough,proto3" json:"packs_through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -715,6 +726,13 @@ func (x *ImportedFolders) GetAll() []*ImportedFolder {
 		return x.All
 	}
 	return nil
+}
+
+func (x *ImportedFolders) GetPacksThrough() uint64 {
+	if x != nil {
+		return x.PacksThrough
+	}
+	return 0
 }
 
 type ImportedFolder struct {
@@ -814,17 +832,19 @@ const file_internal_wire_erasure_proto_rawDesc = "" +
 	"\fSearchResult\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x1a\n" +
 	"\brequests\x18\x02 \x03(\x06R\brequests\x12\x14\n" +
-	"\x05found\x18\x03 \x01(\tR\x05found\"\x8e\x02\n" +
+	"\x05found\x18\x03 \x01(\tR\x05found\"\xb4\x02\n" +
 	"\x0eErasureOutcome\x12)\n" +
 	"\x06purges\x18\x01 \x01(\v2\x11.tamp.wire.PurgesR\x06purges\x12,\n" +
 	"\aremains\x18\x02 \x01(\v2\x12.tamp.v1.TableCopyR\aremains\x12#\n" +
 	"\fincarnations\x18\xe4\x05 \x03(\aR\fincarnations\x12+\n" +
 	"\x0eimported_under\x18\xe5\x05 \x01(\tH\x00R\rimportedUnder\x88\x01\x01\x12+\n" +
-	"\x0efirst_imported\x18\xe6\x05 \x01(\rH\x01R\rfirstImported\x88\x01\x01B\x11\n" +
+	"\x0efirst_imported\x18\xe6\x05 \x01(\rH\x01R\rfirstImported\x88\x01\x01\x12$\n" +
+	"\rpacks_through\x18\xe7\x05 \x01(\x04R\fpacksThroughB\x11\n" +
 	"\x0f_imported_underB\x11\n" +
-	"\x0f_first_imported\">\n" +
+	"\x0f_first_imported\"c\n" +
 	"\x0fImportedFolders\x12+\n" +
-	"\x03all\x18\x01 \x03(\v2\x19.tamp.wire.ImportedFolderR\x03all\">\n" +
+	"\x03all\x18\x01 \x03(\v2\x19.tamp.wire.ImportedFolderR\x03all\x12#\n" +
+	"\rpacks_through\x18\x02 \x01(\x04R\fpacksThrough\">\n" +
 	"\x0eImportedFolder\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folderB+Z)github.com/quarrystone/tamp/internal/wireb\x06proto3"

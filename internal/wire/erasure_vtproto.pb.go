@@ -597,6 +597,13 @@ func (m *ErasureOutcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PacksThrough != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PacksThrough))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.FirstImported != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.FirstImported))
 		i--
@@ -688,6 +695,11 @@ func (m *ImportedFolders) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PacksThrough != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PacksThrough))
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.All) > 0 {
 		for iNdEx := len(m.All) - 1; iNdEx >= 0; iNdEx-- {
@@ -1002,6 +1014,9 @@ func (m *ErasureOutcome) SizeVT() (n int) {
 	if m.FirstImported != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.FirstImported))
 	}
+	if m.PacksThrough != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PacksThrough))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1017,6 +1032,9 @@ func (m *ImportedFolders) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.PacksThrough != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PacksThrough))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2539,6 +2557,25 @@ func (m *ErasureOutcome) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FirstImported = &v
+		case 743:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PacksThrough", wireType)
+			}
+			m.PacksThrough = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PacksThrough |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2624,6 +2661,25 @@ func (m *ImportedFolders) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PacksThrough", wireType)
+			}
+			m.PacksThrough = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PacksThrough |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

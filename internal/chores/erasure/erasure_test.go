@@ -14,6 +14,7 @@ import (
 	"github.com/quarrystone/tamp/internal/chores/backup"
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/packname"
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -285,4 +286,33 @@ func TestTheOriginalsOfADroppedSourcesImportHoldADeletion(t *testing.T) {
 			w.Error("the deletion has named an unrelated object")
 		}
 	})
+}
+
+// The pack is in the store again, as its old version is in a bucket with versioning.
+func TestADroppedSourcesPackHoldsADeletion(t *testing.T) {
+	for _, rest := range []time.Duration{0, 3 * time.Minute} {
+		inWorld(t, func(w *world) {
+			source := w.Table("source")
+			for source.Shard == w.Table("t").Shard {
+				source = w.Table(source.Name + "x")
+			}
+			w.createTable(w.create(&tampv1.TableSpec{Name: source.Name, Packs: tampv1.Packs_PACKS_ON}).Info().Id)
+			lease := source.Do(source.BeginIngest())
+			source.Do(release(lease))
+			source.Drop()
+			time.Sleep(rest)
+			token := lease.Lease.Token
+			pack := packname.Pack{Incarnation: token.Incarnation, Shard: source.Shard, First: token.Counter, Last: token.Counter, Files: 1, Bytes: 1}.Path("tamp")
+			w.put(pack)
+			expires := time.Now().Add(5 * time.Minute)
+			w.Store.Before(func(r onebox.Request) error {
+				if r == (onebox.Request{Verb: "DELETE", Path: pack}) && time.Now().Before(expires) {
+					return onebox.ErrDown
+				}
+				return nil
+			})
+			w.deleteSecret()
+			w.wantErased()
+		})
+	}
 }

@@ -16,10 +16,6 @@ func (s *search) packs(ctx context.Context) (string, error) {
 	if through == 0 && !s.inventory.HasHadPacks() {
 		return "", nil
 	}
-	var prefixes []string
-	for _, incarnation := range s.inventory.Incarnations {
-		prefixes = append(prefixes, packname.Prefix(s.root, incarnation, s.id))
-	}
 	return s.first(ctx, func(path string) string {
 		pack, isPack := packname.ParsePath(s.root, path)
 		if !isPack {
@@ -32,5 +28,22 @@ func (s *search) packs(ctx context.Context) (string, error) {
 			return "a pack that may have a file of the table, until it is swept"
 		}
 		return ""
-	}, prefixes...)
+	}, s.packPrefixes(s.id, s.inventory.Incarnations)...)
+}
+
+// packsOfDropped looks for the packs of a dropped table's time. Its shard has a record of none of them any more.
+func (s *search) packsOfDropped(ctx context.Context, t source) (string, error) {
+	return s.first(ctx, func(path string) string {
+		if pack, isPack := packname.ParsePath(s.root, path); isPack && pack.First <= t.packsThrough {
+			return `a pack that may have a file of a dropped table that had these rows, until it is swept: after a recovery, see "tamp salvage --remove-uploads"`
+		}
+		return ""
+	}, s.packPrefixes(t.shard, t.incarnations)...)
+}
+
+func (s *search) packPrefixes(shard uint32, incarnations []uint32) (prefixes []string) {
+	for _, incarnation := range incarnations {
+		prefixes = append(prefixes, packname.Prefix(s.root, incarnation, shard))
+	}
+	return prefixes
 }

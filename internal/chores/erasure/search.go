@@ -175,7 +175,13 @@ func (s *search) droppedTables(ctx context.Context) (string, error) {
 		return "", err
 	}
 	for _, id := range s.inventory.Namesakes {
-		tables = append(tables, source{id: id, shard: s.id, isDropped: true})
+		namesake, _, err := s.askAbout(ctx, id)
+		if err != nil {
+			return "", err
+		}
+		// An import that is undone and repeated has the same originals, and this table's own ledger says which of them matter.
+		namesake.importedUnder = nil
+		tables = append(tables, namesake)
 	}
 	for _, t := range tables {
 		if t.shard == s.id {
@@ -184,11 +190,18 @@ func (s *search) droppedTables(ctx context.Context) (string, error) {
 		if !t.isDropped {
 			continue
 		}
+		// It was dropped after the purge. A backup may still need its files, so no operator may be told to delete them.
+		if t.hasFiles {
+			return "the files of a dropped table that had these rows", nil
+		}
 		found, err := s.first(ctx, func(string) string {
 			return "which is left of a dropped table that had these rows, until it is swept or you delete it"
 		}, append(s.foldersOf(t.id, t.incarnations), rules.ImportCopies(s.root, t.id))...)
 		if found == "" && err == nil {
 			found, err = s.firstInEditions(ctx, t.id, t.incarnations, func(rules.EditionName) bool { return true })
+		}
+		if found == "" && err == nil && t.packsThrough != 0 {
+			found, err = s.packsOfDropped(ctx, t)
 		}
 		if found == "" && err == nil && t.importedUnder != nil {
 			found, err = s.importsOfSource(ctx, t)

@@ -24,21 +24,33 @@ type source struct {
 	incarnations []uint32
 	// importedUnder is its hidden folder, or nil if it has imported nothing. That too is known from level 6.
 	importedUnder *string
+	// No pack of its shard with a later first token has its rows.
+	packsThrough uint64
 }
 
 func (e *eraser) sourcesOf(ctx context.Context, work catalog.ErasureWork) (all []source, _ error) {
 	// Ids can recur after a loss of history, and so form a circle.
 	for id, seen := work.Source, []catalog.TableID{0, work.Table}; !slices.Contains(seen, id); {
-		shard := rules.ShardOfTableID(id) % e.genesis.GetShards()
-		answer, err := e.log(ctx, shard, &wire.ErasureStep{Step: &wire.ErasureStep_Ask{Ask: uint64(id)}})
+		s, itsSource, err := e.askAbout(ctx, id)
 		if err != nil {
 			return nil, err
 		}
-		remains := answer.GetRemains()
-		all = append(all, source{id, shard, remains.GetDropped(), remains.GetKeptBy() != "", answer.GetIncarnations(), answer.ImportedUnder})
-		id, seen = catalog.TableID(remains.GetSource()), append(seen, id)
+		all, id, seen = append(all, s), itsSource, append(seen, id)
 	}
 	return all, nil
+}
+
+func (e *eraser) askAbout(ctx context.Context, id catalog.TableID) (_ source, itsSource catalog.TableID, _ error) {
+	shard := rules.ShardOfTableID(id) % e.genesis.GetShards()
+	answer, err := e.log(ctx, shard, &wire.ErasureStep{Step: &wire.ErasureStep_Ask{Ask: uint64(id)}})
+	if err != nil {
+		return source{}, 0, err
+	}
+	remains := answer.GetRemains()
+	return source{
+		id: id, shard: shard, isDropped: remains.GetDropped(), hasFiles: remains.GetKeptBy() != "",
+		incarnations: answer.GetIncarnations(), importedUnder: answer.ImportedUnder, packsThrough: answer.GetPacksThrough(),
+	}, catalog.TableID(remains.GetSource()), nil
 }
 
 // planPurge returns a table's part in a purge, or nil if it has none yet. It has none while a dropped source has files,

@@ -92,7 +92,7 @@ func (ts *tableSet) noteEarlierCopies(oldLevel uint32) {
 
 // noteForgottenCopy precedes the forgetting of any table. One that followed another of its name may be a copy too.
 func (ap *applier) noteForgottenCopy(t *Table) {
-	ap.keepImportedFolder(t)
+	ap.keepForSearches(t)
 	i, listed := ap.tables.findCopy(t.state.TableID)
 	namesakes := ap.tables.droppedIDs[t.state.Spec.GetName()]
 	if ap.Level() < wire.Level4 || !listed && (t.state.Deletions.GetLast() == 0 || len(namesakes) == 0 || namesakes[0] == t.state.TableID) {

@@ -24,23 +24,36 @@ func (ts *tableSet) findImportedFolder(id TableID) (index int, found bool) {
 	return slices.BinarySearchFunc(importedFolders.get(ts.parts).GetAll(), uint64(id), func(f *wire.ImportedFolder, id uint64) int { return cmp.Compare(f.Table, id) })
 }
 
-// keepImportedFolder precedes the forgetting of a table.
-func (ap *applier) keepImportedFolder(t *Table) {
-	if ap.Level() < wire.Level6 || t.state.ImportedRuns == 0 {
+// keepForSearches precedes the forgetting of a table. Very many may have had packs, so one number stands for all of those.
+func (ap *applier) keepForSearches(t *Table) {
+	had := importedFolders.get(ap.parts)
+	next := &wire.ImportedFolders{All: had.GetAll(), PacksThrough: max(had.GetPacksThrough(), ap.holds.packsThroughNow(t))}
+	if ap.Level() < wire.Level6 || t.state.ImportedRuns == 0 && next.PacksThrough == had.GetPacksThrough() {
 		return
 	}
+	if t.state.ImportedRuns > 0 {
+		next.All = ap.withImportedFolder(t)
+	}
+	importedFolders.set(ap.parts, next)
+}
+
+func (ap *applier) withImportedFolder(t *Table) []*wire.ImportedFolder {
 	all := slices.Clone(importedFolders.get(ap.parts).GetAll())
 	i, found := ap.tables.findImportedFolder(t.state.TableID)
 	if !found {
 		all = slices.Insert(all, i, nil)
 	}
 	all[i] = &wire.ImportedFolder{Table: uint64(t.state.TableID), Folder: rules.HideFolder(t.state.ImportedUnder)}
-	importedFolders.set(ap.parts, &wire.ImportedFolders{All: all})
+	return all
 }
 
-// describeImports adds to the answer about a table its imported folder, and which of some paths it has imported.
-func (ap *applier) describeImports(id TableID, hashes []uint64, answer *wire.ErasureOutcome) {
-	if t := ap.tables.peek(id); t != nil && t.state.ImportedRuns > 0 {
+// describeForSearch adds to the answer about a table its packs, its imported folder, and which of some paths it has imported.
+func (ap *applier) describeForSearch(id TableID, hashes []uint64, answer *wire.ErasureOutcome) {
+	t := ap.tables.peek(id)
+	if answer.PacksThrough = importedFolders.get(ap.parts).GetPacksThrough(); t != nil {
+		answer.PacksThrough = ap.holds.packsThroughNow(t)
+	}
+	if t != nil && t.state.ImportedRuns > 0 {
 		answer.ImportedUnder = new(rules.HideFolder(t.state.ImportedUnder))
 	} else if i, found := ap.tables.findImportedFolder(id); found {
 		answer.ImportedUnder = new(importedFolders.get(ap.parts).All[i].Folder)

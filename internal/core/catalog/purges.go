@@ -85,7 +85,7 @@ func (ap *applier) erasureStep(step *wire.ErasureStep) *wire.Outcome {
 	case *wire.ErasureStep_Ask:
 		if outcome.Remains = ap.Remains(TableID(op.Ask), 0); ap.Level() >= wire.Level6 {
 			outcome.Incarnations = ap.ownIncarnations()
-			ap.describeImports(TableID(op.Ask), step.PathHashes, outcome)
+			ap.describeForSearch(TableID(op.Ask), step.PathHashes, outcome)
 		}
 	case *wire.ErasureStep_Purge:
 		if isCurrent || len(op.Purge.GetTables()) == 0 {
