@@ -3,6 +3,7 @@ package tableops_test
 import (
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"strings"
@@ -37,15 +38,20 @@ func TestAnAncestorWithOtherRowsCountsAsLost(t *testing.T) {
 
 func TestAReplayStandsInForADamagedAncestor(t *testing.T) {
 	table := newMergedTable(t, newestWins, 0)
-	ancestor := write(t, table, "a=1", "b=1")
-	write(t, table, "b=2")
+	// Only its middle is damaged, so its footer and its first and last rows can be read.
+	rows := everyFifth(rand.New(rand.NewPCG(1, 0)), false)
+	for i := range rows {
+		rows[i] += strings.Repeat(rows[(i+1)%len(rows)][4:], 8)
+	}
+	ancestor := write(t, table, rows...)
+	write(t, table, "z=2")
 	lose(rewriteAll(t, table)[0])
 	data := bytesOf(t, ancestor)
-	data[3] ^= 1
+	data[len(data)/2] ^= 1
 	overwrite(t, ancestor.Path, data)
-	replay(t, table, "a=1", "b=1")
+	replay(t, table, rows...)
 	requireRebuilt(t, table, 1)
-	requireRows(t, table, "a=1", "b=2")
+	requireRows(t, table, append(rows, "z=2")...)
 }
 
 // One job carries out both deletions. The first covers only the first write.

@@ -1,8 +1,11 @@
 package tableops_test
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"testing"
+
+	parquetgo "github.com/parquet-go/parquet-go"
 
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -31,19 +34,39 @@ func TestReplaysInAnotherOrderNeedConsent(t *testing.T) {
 	}
 }
 
-// The first merge moves the large files unread, and joins the small ones behind them. All have one key.
+// The first merges move the large files unread, and join the small ones behind them. The last reads them all.
 func TestARebuildKeepsTheOrderOfRowsThatAMergeHadMoved(t *testing.T) {
-	table, random := newMergedTable(t, appendOnly, 4000), rand.New(rand.NewPCG(1, 0))
-	for _, length := range []int{12_000, 12_000, 12_000, 10, 10} {
-		write(t, table, "k="+noise(random, length))
+	table, c, random := newName(), startCluster().Client, rand.New(rand.NewPCG(1, 0))
+	must(c.CreateTable(t.Context(), &tampv1.TableSpec{
+		Name: table, Format: "parquet", MergeRule: appendOnly, FormatOptions: `{"unsorted":true}`, Policy: &tampv1.Policy{TargetFileBytes: 16 << 10},
+	}))
+	must(c.AlterTable(t.Context(), &tampv1.AlterTableRequest{Table: table, MergingPaused: new(true), DeletingPaused: new(true)}))
+	var written int64
+	send := func(counts ...int) {
+		for _, count := range counts {
+			var rows []reading[int64]
+			for range count {
+				rows, written = append(rows, reading[int64]{K: written, Tenant: noise(random, 140)}), written+1
+			}
+			upload(t, table, localFile(t, rows...))
+		}
 	}
+	send(250, 250, 250, 5, 5)
 	mergeAll(t, table)
-	write(t, table, "k=late")
-	mergeAll(t, table)
-	write(t, table, "k=last")
+	send(5)
+	files := mergeAll(t, table)
+	if len(files) != 4 {
+		t.Fatalf("the merges have left %d files", len(files))
+	}
+	send(5)
 	setPolicy(t, table, &tampv1.Policy{TargetFileBytes: 1 << 20})
-	rewriteAll(t, table)
-	want := rowsOf(t, table)
-	requireRebuilt(t, table, loseEveryOutput(t, table))
-	requireRows(t, table, want...)
+	lose(rewriteAll(t, table)[0])
+	lose(files[3])
+	requireRebuilt(t, table, 1)
+	data := bytesOf(t, liveFiles(t, table)[0])
+	for i, row := range must(parquetgo.Read[reading[int64]](bytes.NewReader(data), int64(len(data)))) {
+		if row.K != int64(i) {
+			t.Fatalf("row %d is the one that came as number %d", i, row.K)
+		}
+	}
 }
