@@ -15,6 +15,6 @@ A commit is acknowledged from the disks, and reaches the store some seconds late
 
 **A salvage's room** is counted exactly, with the commits that are queued or in flight. Load alone does not fill it while the store keeps up, since a link leaves early at half of it.
 
-**What never waits.** Links need only commands of the chain, so the bound cannot hold up its own end. A full store takes no link until something is dropped, so drops pass while it is full. Settings and credentials pass, since they are how an operator mends the cause.
+**What never waits.** Links need only commands of the chain, so the bound cannot hold up its own end. A full store takes no link until something is dropped, so what frees room passes while it is full. At first every change did, and a tester lost six tables and six imports that way. Settings and credentials pass, since they are how an operator mends the cause.
 
 **Copied data folders** save nothing until a takeover, so the bound holds for them too. A rehearsal that wants to write for longer turns the store lease off.

@@ -156,3 +156,19 @@ func TestNoIngestIsAcknowledgedThatASalvageWouldLack(t *testing.T) {
 		}
 	})
 }
+
+func TestAFullStoreLiftsTheBoundOnlyForWhatFreesRoom(t *testing.T) {
+	inCluster(t, onebox.Options{}, func(c onebox.Table) {
+		c.Ingest(2)
+		time.Sleep(aWhile)
+		c.Store.Fill()
+		time.Sleep(10 * time.Second)
+		c.Create("first")
+		time.Sleep(2 * unsavedBound)
+		create := &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: "second", Format: "f"}}
+		if outcome := c.Ask(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: create}}); !strings.Contains(outcome.GetRefusal().GetReason(), "writes wait") {
+			c.T.Errorf("a table is made beside changes that are two minutes old: %v, in %v", outcome, chainOf(c))
+		}
+		c.Drop()
+	})
+}

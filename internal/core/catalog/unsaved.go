@@ -72,5 +72,13 @@ func (rd *Reader) IsLastingChange(cmd *wire.Command) bool {
 	return false
 }
 
+// FreesRoom reports whether a command can let files of the store be deleted.
+func FreesRoom(cmd *wire.Command) bool {
+	if req := cmd.GetAlterTable(); req != nil {
+		return req.Drop != nil || req.Remove != nil || req.Retention != nil || req.Exported != nil || req.Iceberg != nil
+	}
+	return cmd.GetDropTable() != nil || cmd.GetDeleteRows() != nil
+}
+
 // ChainStatus is nil in a shard without a store.
 func (rd *Reader) ChainStatus() *tampv1.ChainStatus { return rd.chainStatus() }

@@ -66,7 +66,7 @@ func (s *Shard) whyWritesWait() (why string) {
 func (l *leader) refuseUnsaved(cmd *wire.Command) *wire.Outcome {
 	c := l.catalog.Reader()
 	// A full store takes no link until something is dropped.
-	if !l.unsaved.isShut() || c.Chain().GetFull() {
+	if !l.unsaved.isShut() || c.Chain().GetFull() && catalog.FreesRoom(cmd) {
 		return nil
 	}
 	why := l.whyWritesWait()

@@ -113,7 +113,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := settleDatabases(withDatabase, logger); err != nil {
 		return fmt.Errorf("opening %s: %w", cfg.Dir, err)
 	}
-	if _, err := files.Posix.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: &cfg.Bucket}); err == nil {
+	if _, err := files.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: &cfg.Bucket}); err == nil {
 		cfg.HoldWhenNew = 0
 	}
 	if err := ensureBucket(ctx, files.Posix, cfg.Bucket, cfg.AccessKey); err != nil {

@@ -110,7 +110,7 @@ func (h *host) inspect() {
 		h.reviewOutage()
 	}
 	h.inspectMove(before)
-	h.inspectClosure()
+	h.inspectClosure(before.State == tampv1.ReplicaState_REPLICA_STATE_LEADER)
 	h.inspectRoom()
 	if now.State != before.State || now.Term != before.Term || now.Recovery != before.Recovery {
 		h.logf("%v is now %+v", h, now)

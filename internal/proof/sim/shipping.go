@@ -137,9 +137,13 @@ func (h *host) inspectRoom() {
 }
 
 // inspectClosure records the time from an override until its takeover is settled, in which a shard takes no write.
-func (h *host) inspectClosure() {
+func (h *host) inspectClosure(wasLeader bool) {
 	switch g := h.group; {
 	case h != h.leaderOf(g):
+		// A deposed leader that wakes from a pause refuses calls by the phase that it last knew.
+		if wasLeader && !h.shard.Catalog().Reader().Chain().MayWrite() {
+			g.closedAt = h.now
+		}
 	case !h.shard.Catalog().Reader().Chain().MayWrite():
 		if !h.plan.overrides && h.plan.disasters == nil {
 			h.fail("%v takes no writes: %v", h, h.shard.Catalog().Reader().Chain())

@@ -129,7 +129,7 @@ func (h *host) inspectStoreLease() {
 			h.demandCauseOfLapse()
 		}
 		g.unleasedSince = cmp.Or(g.unleasedSince, h.now)
-		if since := max(g.unleasedSince, h.looksHinderedAt, h.electedAt, g.lastOutageAt); h.now-since > leaseBackWithin && ownsStore && h.net.storms == 0 && g.outageSince == 0 {
+		if since := max(g.unleasedSince, h.looksHinderedAt, h.electedAt, h.stoodStillAt, g.lastOutageAt); h.now-since > leaseBackWithin && ownsStore && h.net.storms == 0 && g.outageSince == 0 {
 			h.fail("%v has had no store lease since %v, though it can look at its store: %v", h, g.unleasedSince, h.shard.Status().GetChain())
 		}
 	case g.unleasedSince != 0:

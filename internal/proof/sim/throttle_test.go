@@ -18,6 +18,10 @@ func TestStalledDisksAreReportedAsThrottlingAndACutIsNot(t *testing.T) {
 		defer w.stopRoutines()
 		w.runUntil(w.between(3*time.Second, 4*time.Second))
 		leader := w.leaderOf(w.groups[0])
+		// The store sometimes keeps a look waiting for longer than the lease. The leader then logs nothing that a disk could hold up.
+		for w.err == nil && leader.shard.LacksStoreLease() {
+			w.runUntil(w.now + 5*ms)
+		}
 		strike(w)
 		for end := w.now + time.Second; w.err == nil && why == "" && w.now < end; w.runUntil(w.now + 5*ms) {
 			why = leader.shard.Status().GetThrottled()
