@@ -58,6 +58,8 @@ The first try at a downsampling failed since it cut at the lost file's first key
 
 Spares are looked for in packs too, by [their indexes](packs.md#the-design), at one request for each pack of the shard.
 
+A rebuild that cannot match the digest has [a design of its own](rebuilding-with-a-loss.md).
+
 ## What it does not do
 
 - Once Tamp has deleted a merge's inputs, it has no record of them. If a store that was rolled back has them again, the rebuild guesses: all the spares in the lost file's range, or the earlier ones, with and without the packed ones. That fails if other cells have spares with the same keys.

@@ -12,6 +12,7 @@ import (
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/packer"
 	"github.com/quarrystone/tamp/internal/packname"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/tableops"
@@ -92,15 +93,36 @@ func TestConsentTakesNoMismatchThatOnlyDamageCanExplain(t *testing.T) {
 	wantRefusal(t, acceptLoss(t, table), "one must be damaged")
 }
 
-func TestAReplayOfRemovedRowsIsNoDuplicate(t *testing.T) {
-	table := newMergedTable(t, newestWins, 0)
-	send := func() (*tampv1.File, error) {
+// sender returns a function that commits the same row as a producer's first sequence each time.
+func sender(t *testing.T, table string) func() (*tampv1.File, error) {
+	return func() (*tampv1.File, error) {
 		ingest := must(startCluster().Client.BeginIngest(t.Context(), table))
 		defer ingest.Close()
 		files := uploadRows(t, ingest, []string{"a=1"})
 		_, err := ingest.CommitSequence(t.Context(), "p", 1, &tampv1.Run{Files: files})
 		return files[0], err
 	}
+}
+
+// The catalog hears of a lost file only from a recovery.
+func TestKnownBugTheReplayOfAFileThatARebuildFoundLostIsADuplicate(t *testing.T) {
+	table := newMergedTable(t, newestWins, 0)
+	send := sender(t, table)
+	lose(must(send()))
+	must(startCluster().Rebuild(t.Context(), tableops.RebuildOptions{Table: table}))
+	var wrong error
+	switch _, err := send(); {
+	case client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_DUPLICATE):
+		wrong = fmt.Errorf("the table cannot be read, and the replay hears %w", err)
+	case err != nil && !client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_SEQUENCE_USED):
+		t.Fatal(err)
+	}
+	known.Bug(t, wrong)
+}
+
+func TestAReplayOfRemovedRowsIsNoDuplicate(t *testing.T) {
+	table := newMergedTable(t, newestWins, 0)
+	send := sender(t, table)
 	file := must(send())
 	lose(file)
 	must(startCluster().RemoveFile(t.Context(), tableops.RemoveOptions{Table: table, Path: file.Path}))

@@ -1,6 +1,7 @@
 package tableops_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/tableops"
@@ -123,7 +125,7 @@ func testPartialRecords(t *testing.T, level uint32) {
 }
 
 // A backup keeps the first two files. Tamp deletes their merge's output and that of the next merge, and with those the records that lead to them.
-func TestConsentNamesTheAncestorsBeyondAForgottenMerge(t *testing.T) {
+func TestKnownBugConsentOnlyNamesTheAncestorsBeyondAForgottenMerge(t *testing.T) {
 	ownCluster(t, wire.ReleaseLevel, hasty())
 	tables := map[tampv1.MergeRule]string{appendOnly: newMergedTable(t, appendOnly, 0), newestWins: newMergedTable(t, newestWins, 0)}
 	kept := map[string]*tampv1.File{}
@@ -143,9 +145,17 @@ func TestConsentNamesTheAncestorsBeyondAForgottenMerge(t *testing.T) {
 	for _, table := range tables {
 		lose(liveFiles(t, table)[0])
 		if got := acceptLoss(t, table)[0]; !slices.Contains(got.Unlinked, kept[table].Path) {
-			t.Errorf("the rebuild reports %+v", got)
+			t.Fatalf("the rebuild reports %+v", got)
 		}
 	}
+	var wrong error
+	switch got := rowsOf(t, tables[appendOnly]); {
+	case slices.Equal(got, []string{"a=1", "z=1"}):
+		wrong = errors.New("the rows b and c survive in a backup's files, and the table lacks them")
+	case !slices.Equal(got, []string{"a=1", "b=2", "c=3", "z=1"}):
+		t.Fatalf("the table has %q", got)
+	}
+	known.Bug(t, wrong)
 }
 
 // The merge of the removed file is a dead end, just like one whose output was merged onward and deleted.

@@ -6,6 +6,6 @@
 
 **Fix.** From level 6, each of a merge's records counts and names all its inputs, and a deleted one is a lost ancestor. An earlier record that a backup has split may lack inputs, and the trace says so. An inexact rebuild never sets a sound file aside, and pauses the table's deleting. See [the design](../rebuilding-with-a-loss.md).
 
-**Tests.** `TestAMergeOfWhichABackupKeptOnlyAPart`, at levels 5 and 6; `TestConsentNamesTheAncestorsBeyondAForgottenMerge`; `TestRebuildsOfRandomLossesAgreeWithTheirDryRunAndKeepEachSurvivingRowOnce`.
+**Tests.** `TestAMergeOfWhichABackupKeptOnlyAPart`, at levels 5 and 6; `TestRebuildsOfRandomLossesAgreeWithTheirDryRunAndKeepEachSurvivingRowOnce`.
 
 **Cost.** Each record of a merge that a backup splits grows by about 18 bytes for each input. For a split record from before level 6, the drill counts rows as at risk although every input may be there.
