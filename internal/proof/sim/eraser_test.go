@@ -11,8 +11,9 @@ func TestDeletions(t *testing.T) {
 	}
 }
 
+// Only about one seed in five still has a quarantined run when its faults end, so twenty could all miss that.
 func TestDeletionsBesideDamage(t *testing.T) {
-	if summary := runSeeds(t, "1-20", RunDeletionsBesideDamage); summary != nil {
+	if summary := runSeeds(t, "1-60", RunDeletionsBesideDamage); summary != nil {
 		demandStates(t, summary, []string{"rewrite attempted", "run quarantined", "checked: deleted rows"})
 	}
 }
