@@ -20,6 +20,7 @@ A test also waits while the measured load is over the budget. The README's test 
 
 ## The other failures
 
+- `TestEveryScenarioRunsAndVerifies` failed again under the budget, beside other work, and this time the log named its subtest. [The lab paused merging before any job had ended](bugs/the-lab-paused-merging-too-soon.md). That subtest came with the refused work, so it may be what CI met then.
 - [A forked child kept a closed listener open](bugs/a-forked-child-kept-a-closed-listener.md).
 - The writers of `TestAggregatesMatchOnEverySnapshotUnderFaults` had once reached 4,967 batches, where 320 are usual. Its checker worked out each batch's totals in one thread, which two writers can outrun, and it now uses a pool of processes.
   **I did not reproduce that.** On a busy machine the old checker passed with 152 batches, and the new with 198. Acknowledgements were at most 1.6 and 1.9 s apart, so neither run had a stall. The test now logs that pause, which will tell the two causes apart.

@@ -84,6 +84,7 @@ func TestEveryScenarioRunsAndVerifies(t *testing.T) {
 		{"overload", "--files 800 --writers 12 --slow-sync 10ms --duration 2s --victim all", map[string]any{"redone_attempts": 0.0}, "slow_sync_ms"},
 		{"list", "--tables 1 --files 5000 --duration 500ms --rate 50 --listings 50", map[string]any{"whole_table_files": 5025.0}, "listings_per_s"},
 		{"scale", "--files 2000 --big-files 500 --rate 1000000 --listings 20 --duration 1s --quiet-after 1s --no-faults", map[string]any{"live_files": 2000.0}, ""},
+		{"scale", "--files 200 --big-files 50 --rate 1000 --listings 0 --duration 1ms --sync-delay 50ms --quiet-after 1s --no-faults", map[string]any{"live_files": 200.0}, ""},
 		{"scale", "--tables 800 --slots 1200 --files 200000 --big-files 50000 --scale 0.01 --cold 0.25 --duration 500ms",
 			map[string]any{"live_files": 2000.0, "jobs": 100.0}, "bytes_per_file worst_window_p99_ms catch_up_s cold_restart_s"},
 	} {
