@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -89,10 +90,16 @@ func showDownsampling(g *grid, table *tampv1.Table) {
 	} else {
 		parts = append(parts, fmt.Sprintf("by the transform %.100q", rule.Transform))
 	}
+	schema, err := columns.Load(table.GetSpec())
+	hasSchema := err == nil && rule.StepSeconds > 0
 	for _, c := range rule.Columns {
-		parts = append(parts, fmt.Sprintf("%s(%s)", columns.AggregateNames[c.GetAggregate()], c.GetColumn()))
+		if !hasSchema || !slices.Contains(schema.Dropped, c.GetColumn()) {
+			parts = append(parts, fmt.Sprintf("%s(%s)", columns.AggregateNames[c.GetAggregate()], c.GetColumn()))
+		}
 	}
-	g.row("downsample", strings.Join(parts, ", "))
+	if g.row("downsample", strings.Join(parts, ", ")); hasSchema && len(schema.KeepApart(rule)) > 0 {
+		g.row("not folded", "rows that differ in "+someNames(schema.KeepApart(rule))+", which have no aggregate")
+	}
 	due := rewrites.DueBefore(rule, time.Now())
 	state := "before " + time.Unix(due, 0).UTC().Format(time.RFC3339)
 	switch left := table.GetDownsamplingLeft(); {

@@ -70,6 +70,37 @@ func (s *Schema) CheckDownsampling(d, earlier *tampv1.Downsampling) error {
 	return nil
 }
 
+// CheckKeepsCounts refuses a schema that has lost the count of a running downsampling, and still has a sum. Folds would go on
+// adding rows up, with nothing to say how many.
+func (s *Schema) CheckKeepsCounts(before *Schema, d *tampv1.Downsampling) error {
+	had, has := byName(before.Columns), byName(s.Columns)
+	var lost, summed string
+	for _, c := range d.GetColumns() {
+		switch name := c.GetColumn(); {
+		case c.GetAggregate() == tampv1.Aggregate_AGGREGATE_COUNT && had[name] != nil && has[name] == nil:
+			lost = name
+		case c.GetAggregate() == tampv1.Aggregate_AGGREGATE_SUM && has[name] != nil:
+			summed = name
+		}
+	}
+	if lost == "" || summed == "" || d.GetAgeSeconds() == 0 {
+		return nil
+	}
+	return fmt.Errorf(`column %q counts the rows that downsampling has summed in %q, so no mean could be worked out without it: `+
+		`drop the sums with it, or first run "tamp table downsample --off"`, lost, summed)
+}
+
+// KeepApart returns the columns in which rows must be alike to be folded, other than those of their order and their cell.
+func (s *Schema) KeepApart(d *tampv1.Downsampling) (names []string) {
+	for _, f := range s.Columns {
+		aggregated := slices.ContainsFunc(d.GetColumns(), func(c *tampv1.FoldedColumn) bool { return c.GetColumn() == f.Name })
+		if !aggregated && !slices.Contains(s.SortBy, f.Name) && !s.ties(f.Name) {
+			names = append(names, f.Name)
+		}
+	}
+	return names
+}
+
 // AggregateNames are as people write them.
 var AggregateNames = map[tampv1.Aggregate]string{
 	tampv1.Aggregate_AGGREGATE_SUM: "sum", tampv1.Aggregate_AGGREGATE_COUNT: "count", tampv1.Aggregate_AGGREGATE_MIN: "min",

@@ -18,6 +18,6 @@ An idle tenant that is dropped before the operator's consent therefore gets its 
 
 Another model found three more. An export and import dropped the doubt, so the manifest now carries it. The example's steps left out the replay, which a tenant needs if it sends nothing more. And the rise to level 6 stopped older writers after a recovery that had long been finished, so it now leaves those out.
 
-**Tests.** `TestEveryCopyOfATableHasItsOffsets`; `TestEveryOtherWayBackPutsOffsetsInDoubt`; `TestAfterATakeoverAWriterMustReadFromTheStoredOffset` and the two after it; `offsets.txtar`; `test_a_restored_table_has_its_writer_read_again`; `TestARestoredTenantGetsItsSamplesBackAndADroppedOneDoesNot`.
+**Tests.** `TestAnExportCarriesTheDoubtAboutATablesOffsets`; `TestEveryOtherWayBackPutsOffsetsInDoubt`; `TestAfterATakeoverAWriterMustReadFromTheStoredOffset` and the two after it; `offsets.txtar`; `test_a_restored_table_has_its_writer_read_again`; `TestARestoredTenantGetsItsSamplesBackAndADroppedOneDoesNot`.
 
 **Cost.** After a recovery or a restore, a writer that gives no `read_from` is refused until `tamp table trust-offsets`. Until that command, a restart or a new tenant can make a writer read its log again. A shard remembers 4,096 names that were dropped since its recovery, and a later table of any other name is in doubt.

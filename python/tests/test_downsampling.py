@@ -188,3 +188,18 @@ def test_windows_cannot_be_lengthened_once_rows_may_be_folded(
     create(client, table, samples(OLD, range(9)))
     client.downsample(table, after=HOUR, step=STEP, columns=COLUMNS)
     assert "pass for new ones" in command("table", "tie", table, "--window-by=time", "--window-length=1d")
+
+
+def test_a_change_of_columns_does_not_spoil_a_downsampling_in_silence(
+    client: tamp.Client, table: str, command: Command
+) -> None:
+    rows = samples(dt.datetime.now(dt.UTC), range(5))
+    create(client, table, rows)
+    client.downsample(table, after=DAY, step=STEP, columns=COLUMNS)
+    assert "not folded" not in command("table", "show", table)
+    client.append(table, rows.append_column("errors", rows["value"]))
+    assert "rows that differ in errors" in command("table", "show", table)
+    assert "counts the rows" in command("table", "drop-columns", table, "n", "--yes")
+    assert "count(n)" in command("table", "show", table)
+    command("table", "drop-columns", table, "n", "value", "cost", "--yes")
+    assert "count(n)" not in command("table", "show", table)

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -261,4 +263,29 @@ func TestAWriterThatFlushesSeldomAndNeverWaitsGetsItsShare(t *testing.T) {
 			t.Errorf("with a merge between its flushes, a writer that flushes every %v was admitted: %v", every, admitted)
 		}
 	}
+}
+
+func TestKnownBugEachChangeOfLeaderLetsADeepCellGrow(t *testing.T) {
+	depthAfter := func(changes int) int {
+		r := newRig(t, nil, "t")
+		for turn := range 6 {
+			if turn < changes {
+				r.lead()
+			}
+			r.withOneSlot(4*time.Second, func() {
+				for range 5 {
+					r.tryIngest(1, 0, 1)
+				}
+			})
+		}
+		return r.runsInWindow0()
+	}
+	var wrong error
+	steady, changing := depthAfter(0), depthAfter(6)
+	if steady > 1100 {
+		t.Fatalf("under one leader, the cell has %d runs", steady)
+	} else if changing > 1100 {
+		wrong = fmt.Errorf("the cell has %d runs, and %d under one leader", changing, steady)
+	}
+	known.Bug(t, wrong)
 }

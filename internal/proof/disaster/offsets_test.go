@@ -81,12 +81,19 @@ func TestEveryCopyOfATableHasItsOffsets(t *testing.T) {
 	r.tamp("table", "restore", "t", "--backup", "latest", "--as", "copy")
 	must(t, r.putStretch("copy", 100, 200))
 	goesOn(r.operator, "copy")
-	next := r.importer("next", r.handOver())
-	// The cluster was restored, and its export says so.
-	if _, err := next.run("[]", "put", "t", "--producer", "log", "--from", "200", "--to", "600", "--read-from", "500"); !strings.Contains(fmt.Sprint(err), "read the log again") {
+	goesOn(r.importer("next", r.handOver()), "t")
+}
+
+func TestAnExportCarriesTheDoubtAboutATablesOffsets(t *testing.T) {
+	r := start(t, oneNode)
+	r.tamp("table", "create", "old", "--append-only")
+	must(t, r.putStretch("old", 0, 100))
+	r.tamp("backup", "create")
+	r.tamp("table", "restore", "old", "--backup", "latest", "--as", "t")
+	_, err := r.importer("next", r.handOver()).run("[]", "put", "t", "--producer", "log", "--from", "100", "--to", "600", "--read-from", "500")
+	if !strings.Contains(fmt.Sprint(err), "read the log again") {
 		t.Errorf("after the import, a put from a safe point got %v", err)
 	}
-	goesOn(next, "t")
 }
 
 func TestARebuildNamesTheOffsetsThatLostAncestorsMayHaveHad(t *testing.T) {

@@ -128,6 +128,9 @@ func judgeDeclaration(spec *tampv1.TableSpec, req *tampv1.DeclareSchemaRequest) 
 		return nil, err
 	}
 	after, rows, err := declared(before, req)
+	if err == nil && len(req.Drop) > 0 {
+		err = after.CheckKeepsCounts(before, spec.GetDownsampling())
+	}
 	if err == nil && spec.GetIceberg() != nil {
 		after, err = after.ForIceberg()
 	}
