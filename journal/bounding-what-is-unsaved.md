@@ -11,6 +11,8 @@ A commit is acknowledged from the disks, and reaches the store some seconds late
 
 **The length** is two store leases, and at least twice `--ship-every` and 20 s. Without that floor, a lease of 3 s made writers wait within the 10 s that a change is allowed to take. An outage of the store for all ends the lease first, so the bound adds no wait to that. A slow store that takes under a minute for a link never meets it.
 
+A tester did meet it with 5 s for each request: the leader gave up a link and then a claim after 2 s each, and began a turn after both, which takes about seven requests. Writes stopped for 22 s. A write is now also waited for twice as long as the last two reads took.
+
 **The age** comes from the outbox, which every replica keeps, so a new leader knows it. A restart replays the log in a moment, and so would make every change look new. Each change is therefore also dated by the catalog's age, which is in the log. A snapshot has that date only if it has the unsaved entries too, which is up to 256 KiB of them. A replica that starts from any other counts its unsaved changes as overdue until the next link. That costs a new leader one round trip to the store, or 7 s after a power cut of all.
 
 **A salvage's room** is counted exactly, with the commits that are queued or in flight. Load alone does not fill it while the store keeps up, since a link leaves early at half of it.

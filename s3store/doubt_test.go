@@ -194,3 +194,25 @@ func TestAPlainPutIsRepeatedAfterAnInternalErrorUnlessTheServerMayBeMinIO(t *tes
 		}
 	}
 }
+
+func TestAWriteWithALimitIsWaitedForInAStoreWhoseReadsAreAsSlow(t *testing.T) {
+	for reads, want := range map[int]error{1: ErrInDoubt, 2: nil} {
+		synctest.Test(t, func(t *testing.T) {
+			s := openInProcess(t, func(w http.ResponseWriter, r *http.Request) {
+				sleep(r.Context(), 5*time.Second)
+				w.Header().Set("Etag", `"x"`)
+				w.Header().Set("Content-Length", "0")
+			})
+			ctx := hedge.WithLimit(t.Context(), 2*time.Second)
+			for range reads {
+				if _, err := s.Stat(ctx, "head"); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if err := put(ctx, s, "link", []byte("a")); !errors.Is(err, want) {
+				t.Errorf("after %d slow reads, the write gave %v, not %v", reads, err, want)
+			}
+			time.Sleep(5 * time.Second) // A write that was given up runs on.
+		})
+	}
+}

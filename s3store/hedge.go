@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/hedge"
@@ -29,6 +30,8 @@ type hedges struct {
 	limitedBudget hedge.Budget
 	limited       hedge.Times
 	limitedWrites writeTimes
+	// How long the last two reads with a limit took.
+	lastRead, readBefore atomic.Int64
 }
 
 // open is send for a caller that reads the answer's body itself, and closes it. Only a read is ever sent twice at once.
@@ -36,7 +39,11 @@ func (s *Store) open(ctx context.Context, r request) (_ *http.Response, err erro
 	kind, limited := r.kind(), hedge.LimitOf(ctx) != 0
 	isRead := kind == getRequest || kind == headRequest || kind == listRequest && limited
 	if isRead {
-		defer func(sent time.Time) { s.background.noteRead(sent, err == nil) }(time.Now())
+		defer func(sent time.Time) {
+			if s.background.noteRead(sent, err == nil); limited && err == nil {
+				s.hedges.readBefore.Store(s.hedges.lastRead.Swap(int64(time.Since(sent))))
+			}
+		}(time.Now())
 	}
 	if !isRead || !s.mayHedge(ctx, reads, r.path) {
 		return s.openOnce(ctx, r)
@@ -90,6 +97,12 @@ func (t *writeTimes) patience() time.Duration {
 	return 2 * sorted[len(sorted)-2]
 }
 
+// writePatience also goes by the reads. A caller that gives a write up must read much before it writes again, and in a store
+// that is slow for every request it would otherwise do so twice.
+func (h *hedges) writePatience() time.Duration {
+	return max(h.limitedWrites.patience(), 2*time.Duration(min(h.lastRead.Load(), h.readBefore.Load())))
+}
+
 // awaitWrite makes one try at a write under hedge.WithLimit. If that is late, it fails at once, so that the caller can go on
 // under another name. The request is left to finish, within the usual time limit, so write must not use the caller's memory.
 func (s *Store) awaitWrite(ctx context.Context, write func(context.Context) error) error {
@@ -104,7 +117,7 @@ func (s *Store) awaitWrite(ctx context.Context, write func(context.Context) erro
 		}
 		done <- err
 	}()
-	for wait := hedge.LimitOf(ctx); wait > 0; wait = times.patience() - time.Since(began) {
+	for wait := hedge.LimitOf(ctx); wait > 0; wait = s.hedges.writePatience() - time.Since(began) {
 		select {
 		case err := <-done:
 			return err
