@@ -54,7 +54,7 @@ So more requests only shorten the gap, and they would put the store's round trip
 **An image and its original can both serve for one lease.** Take an image while the original runs, cut the original off from it, and start the image a second later. Its disks and the store are then just as after a power cut of one second.
 So either that power cut costs a whole lease, or the image serves beside its original. A heartbeat in the store would expose only images that are older than one beat, and workers' looks write nothing.
 
-**Commits that were acknowledged while only workers reached the store are lost if every disk is then lost too.**
+**Commits that were acknowledged while only workers reached the store are lost if every disk is then lost too.** That is now [bounded](bounding-what-is-unsaved.md), in a way that this table overlooked.
 
 | What would close it | Why it is not built |
 | --- | --- |

@@ -88,3 +88,18 @@ func TestKnownBugAStrayWithALinksNameEndsTheLeaseWhileOnlyWorkersReachTheStore(t
 		known.Bug(c.T, wrong)
 	})
 }
+
+// See journal/a-store-that-restarts-empty.md.
+func TestKnownBugAnUploadToAWrongStoreIsAcknowledgedUntilTheNextLook(t *testing.T) {
+	inCluster(t, onebox.Options{}, func(c onebox.Table) {
+		c.Ingest(1)
+		time.Sleep(aWhile)
+		lease := c.Do(c.BeginIngest())
+		c.Store.Mount(onebox.Disk{})
+		var wrong error
+		if acknowledges(c, c.Upload(lease, 1)) {
+			wrong = errors.New("a file that the cluster's store lacks was acknowledged")
+		}
+		known.Bug(c.T, wrong)
+	})
+}
