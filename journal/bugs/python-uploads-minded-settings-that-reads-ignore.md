@@ -6,7 +6,7 @@
 
 **Cause.** Uploads [go through botocore](python-repeated-an-upload-under-its-name.md), which reads more variables than pyarrow, and parses files more strictly.
 
-**Fix.** botocore is handed the environment's keys and the authorities to trust. A credentials file that it refuses is read leniently. Its settings for Amazon's own endpoints are off for any other.
+**Fix.** botocore is handed the environment's keys and the authorities to trust. A credentials file that it refuses is read leniently.
 
 **Cost.** None.
 

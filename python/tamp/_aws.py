@@ -85,13 +85,11 @@ def s3_client(settings: dict[str, Any], variables: dict[str, str]) -> Any:
     if endpoint and "://" not in endpoint:
         endpoint = f"{settings['scheme']}://{endpoint}"
     addressing = "virtual" if settings.get("force_virtual_addressing") else "path"
-    config: dict[str, Any] = NO_TRAILERS | {
+    config = NO_TRAILERS | {
         "signature_version": UNSIGNED if settings.get("anonymous") else None,
         "s3": {"addressing_style": addressing, "payload_signing_enabled": False, "use_accelerate_endpoint": False},
         "ignore_configured_endpoint_urls": True,
     }
-    if endpoint:  # botocore would refuse it beside these, which are settings for Amazon's own endpoints.
-        config |= {"use_fips_endpoint": False, "use_dualstack_endpoint": False}
     keys = _keys_of_role(settings, variables) if settings.get("role_arn") else settings
     client = _aws_client(
         "s3",

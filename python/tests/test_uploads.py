@@ -165,6 +165,7 @@ def test_uploads_ignore_what_only_botocore_would_mind(
         (file := tmp_path / "credentials").write_text(credentials)
         key = "" if credentials else "given"
         keys = {"AWS_ACCESS_KEY_ID": key, "AWS_SECRET_ACCESS_KEY": key, "AWS_SHARED_CREDENTIALS_FILE": str(file)}
+        monkeypatch.delenv("AWS_CA_BUNDLE", raising=False)  # It would hide the other.
         for name, value in (keys | variables).items():
             monkeypatch.setenv(name, value)
         _store.Store(place).put("t/1-a", pa.py_buffer(b"a"))
