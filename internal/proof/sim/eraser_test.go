@@ -14,6 +14,10 @@ func TestDeletions(t *testing.T) {
 // Only about one seed in five still has a quarantined run when its faults end, so twenty could all miss that.
 func TestDeletionsBesideDamage(t *testing.T) {
 	if summary := runSeeds(t, "1-60", RunDeletionsBesideDamage); summary != nil {
-		demandStates(t, summary, []string{"rewrite attempted", "run quarantined", "checked: deleted rows"})
+		for _, state := range []string{"rewrite attempted", "run quarantined", "checked: deleted rows"} {
+			if seeds := summary.ReachedIn[state]; seeds < 3 {
+				t.Errorf("%d seeds reached %q, and one in twenty must, so the faults no longer bite", seeds, state)
+			}
+		}
 	}
 }
