@@ -31,7 +31,7 @@ Only the chosen ones were built. The others lost by reasoning.
 - A downsampling lacked inputs, and another file has some of its outputs' rows.
 - In a newest-wins table, the result may hide a newer value, or a sound file has rows that the one merge would leave out.
 
-Of 128 random tables with 20 to 90% of their merged files lost or damaged, 84 were rebuilt exactly and 29 with consent. 4 were refused for such causes or for a deletion, and 11 had a file of which nothing survived.
+Of 128 random tables with 20 to 90% of their merged files lost or damaged, 84 were rebuilt exactly and 29 with consent. The other 15 were not mended, mostly because nothing of some file survived.
 
 ## Ancestors beyond a forgotten merge
 
