@@ -108,7 +108,7 @@ func (r *merger) copyInput(ctx context.Context, task *worker.Task, codec FileMer
 	defer body.Close()
 	// A store may send its request only at the first read, so the whole copy is timed.
 	if in.Data, err = to.Append(body, int64(in.File.Bytes)); err == nil {
-		r.store.saw(time.Since(began))
+		r.store.saw(in.File, time.Since(began))
 	}
 	return err
 }

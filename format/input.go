@@ -90,7 +90,7 @@ func (c *cursor) fetch() error {
 	if err != nil {
 		return err
 	}
-	c.distance.saw(time.Since(began))
+	c.distance.saw(c.files[0], time.Since(began))
 	c.in, c.files, c.rows, c.digest = in, c.files[1:], 0, 0
 	return nil
 }

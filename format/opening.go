@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/quarrystone/tamp/internal/packname"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
@@ -24,7 +25,11 @@ const (
 // that much. Any more is a queue at the store, which they would only lengthen, each on its own connection.
 type distance struct{ shortest atomic.Int64 }
 
-func (d *distance) saw(took time.Duration) {
+// saw ignores a packed file, which may have come from a pack that the worker had in memory, or was already fetching.
+func (d *distance) saw(file *tampv1.File, took time.Duration) {
+	if packname.IsPacked(file.GetPath()) {
+		return
+	}
 	for {
 		old := d.shortest.Load()
 		if old != 0 && old <= int64(took) || d.shortest.CompareAndSwap(old, max(int64(took), 1)) {
