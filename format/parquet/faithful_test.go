@@ -157,7 +157,7 @@ func (c *mergeCase) mergeInputs() {
 	// These inputs are as earlier releases left some outputs.
 	err := c.scanStrictly(c.T)
 	// With tiny pages, pyarrow may begin a list's chunk with an empty one, and then cannot read its own file.
-	if err != nil && strings.Contains(c.Name(), "generated") && c.read("mode") != "put" && strings.Contains(err.Error(), "a page with no values") {
+	if err != nil && c.read("short") != "" && c.read("mode") != "put" && strings.Contains(err.Error(), "a page with no values") {
 		err = nil
 	}
 	if (err != nil) != (strings.Contains(c.Name(), "unreadable") && c.read("mode") != "put") {

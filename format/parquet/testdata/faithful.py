@@ -3,7 +3,8 @@
 "write FOLDER SEED COUNT" makes a folder of inputs for each named case, and for COUNT generated schemas. Every row has
 its own value of the sort column "k". A file named "mode" says how they reach the table: "put" converts them, "import"
 stores them as they are, and "older" does so as earlier releases did. One named "refused" holds any words that the
-refusal of the last input must have, or "stays" if it is the merge that refuses.
+refusal of the last input must have, or "stays" if it is the merge that refuses. One named "short" says that pyarrow
+cannot read all of a generated input.
 With a further argument "apart", generated files overlap so little that their row groups can be copied.
 "check FOLDER" compares the outputs with the inputs that were taken.
 """
@@ -426,6 +427,15 @@ def named_cases() -> dict[str, tuple[str | dict[str, str], list[Writer]]]:
     }
 
 
+def is_read_whole(path: Path) -> bool:
+    """Asks pyarrow for each column alone, since it may end one early with no error."""
+    file = pq.ParquetFile(path)
+    try:
+        return all(file.read([name]).num_rows == file.metadata.num_rows for name in file.schema_arrow.names)
+    except (OSError, pa.ArrowException):
+        return False
+
+
 def write(root: Path, seed: int, count: int, *, apart: bool) -> None:
     cases = named_cases()
     for i in range(seed, seed + count):
@@ -437,7 +447,9 @@ def write(root: Path, seed: int, count: int, *, apart: bool) -> None:
             (folder / "mode").write_text(mode)
             (folder / "refused").write_text(words)
             for i, writer in enumerate(writers):
-                writer(folder / f"in{i}.parquet")
+                writer(path := folder / f"in{i}.parquet")
+                if name.startswith("generated") and not is_read_whole(path):
+                    (folder / "short").write_text(path.name)
 
 
 def plain(value: Any) -> Any:
