@@ -42,6 +42,7 @@ def test_a_client_says_that_it_waits_for_the_store_lease(
         client.append("t", ROWS, producer="p", sequence=1)
 
         store.send_signal(signal.SIGSTOP)
+        os.waitpid(store.pid, os.WUNTRACED)  # On a busy machine, its threads may go on answering for a while.
         time.sleep(2)
         with pytest.raises(tamp.Error, match="the store lease has ended"):
             hasty.sequence("t", "p")
