@@ -128,8 +128,7 @@ func TestAClusterThatHasLostDisownsNoCommit(t *testing.T) {
 }
 
 func TestAVerdictThatWasWithheldIsRememberedUntilItCouldBeHeard(t *testing.T) {
-	// With the store lease, the other writers would soon wait too.
-	inCluster(t, onebox.Options{}.WithoutStoreLease(), func(c onebox.Table) {
+	inCluster(t, onebox.Options{}, func(c onebox.Table) {
 		upload := c.Upload(c.Do(c.BeginIngest()), 1)
 		c.Stop()
 		c.Store.Before(noWrites)
@@ -137,10 +136,10 @@ func TestAVerdictThatWasWithheldIsRememberedUntilItCouldBeHeard(t *testing.T) {
 		if time.Sleep(time.Second / 2); c.Ask(upload.Commit) != nil {
 			c.T.Fatal("the answer was not withheld")
 		}
-		// Other writers keep the shard's time going.
+		// Readers' pins keep the shard's time going.
 		busy := func(during time.Duration) {
 			for end := time.Now().Add(during); time.Now().Before(end); time.Sleep(5 * time.Second) {
-				c.Do(c.BeginIngest())
+				c.Do(&wire.Command{Op: &wire.Command_Pin{Pin: &tampv1.PinRequest{Table: c.Name}}})
 			}
 		}
 		busy(12 * time.Minute)

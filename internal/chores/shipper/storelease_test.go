@@ -182,9 +182,11 @@ func TestOneMembersLooksKeepAllServing(t *testing.T) {
 		for member := range uint64(3) {
 			only.Store(member + 1)
 			wantReads(c, 2*time.Minute)
-			// Writes go on once that member leads, which the balancer sees to.
+			c.Ingest(1)
+			// The balancer would have that member lead, so that the write is saved.
 			c.On(c.Leader(c.Shard), c.Shard, func(s *shard.Shard) { s.HandOver(member + 1) })
 			wantService(c, 10*time.Second)
+			time.Sleep(aWhile)
 		}
 	})
 }

@@ -148,6 +148,13 @@ func TestAnExcuseCoversOnlyWhatItExplains(t *testing.T) {
 			}
 			s.renew(l, late)
 		}},
+		{"a shard that was down beside a wrong store ends leases only soon after", "lease ended early", func(s *script, excused bool) {
+			a, b := s.ingest(), s.ingest()
+			s.lasting(time.Second, func() { s.fault(&Fault{Effect: Effect_EFFECT_WRONG_STORE}) })
+			s.lasting(time.Second, func() { s.fault(&Fault{Effect: Effect_EFFECT_OUTAGE}) })
+			s.idle(pick(excused, 10*time.Second, 20*time.Second))
+			s.renew(s.poll(a, b), late)
+		}},
 		{"an erasure keeps the version only if its cell has merged to nothing", "version went back", func(s *script, excused bool) {
 			// An earlier run that merged to nothing excuses no later erasure.
 			earlier := s.grant(pollCall(), &tampv1.Job{Id: 8, Attempt: 1, MayDropTombstones: true, Inputs: []*tampv1.Run{s.ingestKeys("z=")}})

@@ -187,7 +187,7 @@ func (c *Checker) closedFrom(l *lease) time.Duration {
 	from := c.overriddenFrom(l)
 	for _, f := range c.faults {
 		moved := f.effect == Effect_EFFECT_STORE_MOVE && l.granted.sent <= f.received
-		wrong := f.effect == Effect_EFFECT_WRONG_STORE && l.granted.sent <= c.lastNewsOf(f)
+		wrong := f.effect == Effect_EFFECT_WRONG_STORE && f.affects(l.token.shard) && l.granted.sent <= c.lastNewsOf(f, l.token.shard)
 		if l.kind != pin && (moved || wrong) {
 			from = min(from, f.sent)
 		}

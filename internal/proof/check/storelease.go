@@ -32,18 +32,21 @@ func (c *Checker) addOutagesOfTheStore() {
 	}
 }
 
-// lastNewsOf returns by when every shard has heard that the store was wrong. One that is in an outage of its own meanwhile hears
+// lastNewsOf returns by when a shard has heard that the store was wrong. One that is in an outage of its own meanwhile hears
 // only before its next sweep. A fault that takes no time is that news itself.
-func (c *Checker) lastNewsOf(wrong fault) time.Duration {
+func (c *Checker) lastNewsOf(wrong fault, shard uint32) time.Duration {
+	const nextSweepWithin = 15 * time.Second
 	if wrong.sent == wrong.received {
 		return wrong.received
 	}
-	by := max(wrong.received, wrong.received+storeLeaseBackWithin)
-	ofMembers := func(f fault) bool {
-		return f.effect == Effect_EFFECT_OUTAGE && !f.ofStore && f.sent <= by && wrong.sent <= f.received
-	}
-	if slices.ContainsFunc(c.faults, ofMembers) {
-		return never
+	told := max(wrong.received, wrong.received+storeLeaseBackWithin) // It may never have ended.
+	by := told
+	for _, f := range c.faults {
+		if f.effect == Effect_EFFECT_OUTAGE && !f.ofStore && f.affects(shard) && f.sent <= told && wrong.sent <= f.received {
+			by = max(by, f.received, f.received+nextSweepWithin)
+		}
 	}
 	return by
 }
+
+func (f fault) affects(shard uint32) bool { return f.shard == nil || *f.shard == shard }
