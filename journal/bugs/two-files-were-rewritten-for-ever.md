@@ -6,6 +6,8 @@
 
 **Fix.** Such a job is narrowed, and its merge ends by moving the files into one run. If that run then has too many small files, the job that would join them fails in the same way. The leader remembers that run, and does not plan the job again.
 
+The first fix also moved the files of jobs that were preempted or lacked memory. The simulator's uneven fleets then ended with more files than promise 14 allows, though a later attempt would have joined them. So only a lack of disk leads to a move.
+
 Clearing the run's mark in the catalog was not built: the collector also goes by that mark.
 
 **Test.** `TestFilesInOrderThatNoWorkerHasRoomToJoinComeToRest`.

@@ -184,23 +184,18 @@ func TestAStragglerMakesWayOnlyForAnotherWorkersIdleSlotAndOnlyOnce(t *testing.T
 
 func TestFilesInOrderThatNoWorkerHasRoomToJoinComeToRest(t *testing.T) {
 	for _, files := range []int{2, 3, 7} {
-		for name, giveUp := range map[string]func(*rig, *wire.Outcome){
-			"disk":   func(r *rig, job *wire.Outcome) { r.fail(job, tampv1.ReleaseCause_RELEASE_CAUSE_NO_ROOM, "") },
-			"memory": func(r *rig, job *wire.Outcome) { r.refuse(job, bytesOf(job)) },
-		} {
-			t.Run(fmt.Sprint(files, " files, for ", name), func(t *testing.T) {
-				e, refusals := newEngine(newRig(t, &tampv1.Policy{QuietMs: 1000}, "t")), 0
-				for i := range files {
-					e.put(keysFrom(100*i, 100, 1), false)
-				}
-				e.workUpTo(100*rowBytes, func(r *rig, job *wire.Outcome) {
-					refusals++
-					giveUp(r, job)
-				})
-				if e.mustHold(1); e.rewritten > e.ingested || refusals > 10*files || e.table().Info().Jobs > 0 {
-					t.Errorf("%d bytes were written for %d, after %d refusals, and the table is %v", e.rewritten, e.ingested, refusals, e.table().Info())
-				}
+		t.Run(fmt.Sprint(files, " files"), func(t *testing.T) {
+			e, refusals := newEngine(newRig(t, &tampv1.Policy{QuietMs: 1000}, "t")), 0
+			for i := range files {
+				e.put(keysFrom(100*i, 100, 1), false)
+			}
+			e.workUpTo(100*rowBytes, func(r *rig, job *wire.Outcome) {
+				refusals++
+				r.fail(job, tampv1.ReleaseCause_RELEASE_CAUSE_NO_ROOM, "")
 			})
-		}
+			if e.mustHold(1); e.rewritten > e.ingested || refusals > 10*files || e.table().Info().Jobs > 0 {
+				t.Errorf("%d bytes were written for %d, after %d refusals, and the table is %v", e.rewritten, e.ingested, refusals, e.table().Info())
+			}
+		})
 	}
 }

@@ -127,12 +127,13 @@ func (d *Dispatcher) ifItDivides(j *catalog.Job, n *wire.Narrow) *wire.Narrow {
 	return n
 }
 
-// movesInstead is for a job that would have no parts if those were smaller. It reports whether the job only joins files
-// that are in order already, so that its merge can end by moving them into one run, unread.
+// movesInstead is for a job that would have no parts if those were smaller. It reports whether the job has outgrown its workers'
+// disks and only joins files that are in order already, so that its merge can end by moving them into one run, unread.
 //
 // Setting one file apart would not do: that is rewritten alone, which succeeds, and the same job is then planned again.
+// A job that was preempted, or lacks memory, is not moved: a later attempt or a larger worker can still make its files fewer.
 func (d *Dispatcher) movesInstead(j *catalog.Job, p *partPlanner, islands []coretable.Island) bool {
-	if p.rewrites || p.purge || j.Trouble.GetQuarantined() || j.LeaseRanOut() || len(islands) == 0 || len(islands) == 1 && len(islands[0].Files) == 1 {
+	if !outgrowsScratch(j) || j.Trouble.GetNeedsMemoryBytes() != 0 || p.rewrites || p.purge || len(islands) == 0 || len(islands) == 1 && len(islands[0].Files) == 1 {
 		return false
 	}
 	if len(j.Positions()) == 1 {
