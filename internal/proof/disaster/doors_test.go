@@ -225,7 +225,7 @@ func travelling(t *testing.T, table *tampv1.Table) *tampv1.Table {
 		// These are about one table's own history, files and work.
 		stays = "id version revision incarnation backlog_runs garbage_files garbage_bytes held_files backup_bytes held_by_backup_unix_ms jobs running_jobs " +
 			"merging_paused deleting_paused importing import_name imported_runs unneeded_files borrowed exported downsampling_left ingested_bytes merged_bytes " +
-			"last_deletion open_deletions deletion_bytes_left deletions_paused name restoring dropped dropped_after_export guarded_version doubt"
+			"last_deletion open_deletions deletion_bytes_left deletions_paused name restoring dropped dropped_after_export guarded_version doubt offsets_in_doubt safe_refusals"
 	)
 	table = proto.CloneOf(table)
 	for _, m := range []protoreflect.Message{table.ProtoReflect(), table.Spec.ProtoReflect()} {
