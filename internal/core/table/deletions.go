@@ -39,7 +39,7 @@ func (t *State) RefuseDeletion(req *wire.DeleteRows) *wire.Outcome {
 	case t.Phase() != PhaseOpen && req.Restoring == "":
 		return wire.Refuse(conflict, "%s", cmp.Or(t.Phase().NoReads(t.Spec.GetName()), t.NoWrites()))
 	case t.DeletionsPaused() && req.Restoring == "":
-		return wire.Refuse(conflict, `a recovery or a restore has paused the open deletions of table %q: cancel any that are not wanted, and run "tamp resume --retention" on it`, t.Spec.GetName())
+		return wire.Refuse(conflict, `a recovery has paused the open deletions of table %q, or its restore has: cancel any that are not wanted, and run "tamp resume --retention" on it`, t.Spec.GetName())
 	case t.CutBy(req.Deletion.GetCells()) != "":
 		return wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_BAD_REQUEST, "nothing was deleted, since %s", t.CutBy(req.Deletion.GetCells()))
 	case t.undeletable(req) != "":

@@ -89,6 +89,11 @@ func (h *history) change(d *DB, text string, keys ...string) (err error) {
 // Each life starts from what a power cut left of the last. That comes at a random call to the file system, those of the start
 // included, and keeps a random share of what was not synced. In every third life the disk fills too.
 func TestPowerCutsLoseNothingAndBringNothingBack(t *testing.T) {
+	t.Run("with no reserve", func(t *testing.T) { cutPower(t, func(int) int64 { return 0 }) })
+	t.Run("with some of the reserve", func(t *testing.T) { cutPower(t, func(life int) int64 { return int64(life / 3 % 5) }) })
+}
+
+func cutPower(t *testing.T, piecesOnAFullDisk func(life int) int64) {
 	const writers, keysEach = 4, 12
 	random, memory := rand.New(rand.NewPCG(1, 1)), vfs.NewCrashableMem()
 	h := &history{allowed: map[string][]string{}}
@@ -119,7 +124,7 @@ func TestPowerCutsLoseNothingAndBringNothingBack(t *testing.T) {
 			h.allowed[key] = []string{found[key]}
 		}
 		if life%3 == 0 {
-			d.reserve.trim(int64(life / 3 % 5))
+			d.reserve.trim(piecesOnAFullDisk(life))
 			limited.take("filler", 1<<40-random.Int64N(60_000))
 		}
 		var running sync.WaitGroup
