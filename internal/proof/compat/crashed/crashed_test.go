@@ -13,6 +13,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/quarrystone/tamp/internal/server/servertest"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -212,8 +213,13 @@ func TestOldFoldersThatStartAfterTheUpgradeHaveLost(t *testing.T) {
 	written := r.contents("unsure")
 	r.kill()
 	r.start("old")
-	r.awaitShards("the loss", func(s *tampv1.ShardStatus) bool {
-		return s.GetChain().GetRival() != nil || len(s.GetChain().GetLostShards()) > 0
+	node := servertest.Dial(t, r.Addresses[0])
+	r.await("every shard to know of the loss", func() bool {
+		overview, _ := node.Overview(r.ctx, &tampv1.OverviewRequest{})
+		knowing := slices.DeleteFunc(slices.Clone(overview.GetShards()), func(s *tampv1.ShardStatus) bool {
+			return s.GetState() != tampv1.ReplicaState_REPLICA_STATE_LEADER || s.GetChain().GetRival() == nil && len(s.GetChain().GetLostShards()) == 0
+		})
+		return len(knowing) == 4 && !overview.GetReady()
 	})
 	r.tamp("takeover", "--accept-data-loss")
 	r.awaitChain()
