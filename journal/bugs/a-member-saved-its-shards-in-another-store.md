@@ -10,4 +10,4 @@
 
 **Test.** `TestAMemberThatSavesInACopyOfTheBucketFindsItselfOut`, `TestOneMembersEmptyStoreStopsNoShard` and `TestAMemberWithAnotherStoreGivesUpItsShardsAndClientsAtOnce`.
 
-**Cost.** Up to four listings every 5 s for each busy member, and two every 50 s for an idle one. News of a real rollback waits for another member's listing, and at most a quarter of a second more.
+**Cost.** Up to four listings every 5 s for each busy member, and two every 10 minutes for an idle one. News of a real rollback waits for another member's listing, and at most a quarter of a second more.

@@ -34,6 +34,8 @@ type Lookout struct {
 	Members func() (all []Looker, first Looker)
 
 	other atomic.Pointer[otherStore]
+	// lastToSave is of the replica that has last settled a link as a leader, until it has compared stores.
+	lastToSave atomic.Pointer[comparer]
 
 	mu sync.Mutex
 	// When a replica last compared this member's store with the others'.

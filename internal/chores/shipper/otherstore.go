@@ -28,7 +28,7 @@ import (
 
 const (
 	// A member that has saved a link compares stores this often. One that has a doubt does so sooner, and any other later.
-	compareEvery, compareInDoubtEvery, compareIdleEvery = beat, time.Second, 50 * time.Second
+	compareEvery, compareInDoubtEvery, compareIdleEvery = beat, time.Second, 10 * time.Minute
 	// Once one member has missed a link too, the others get this long. Shards serve beside a store that may be wrong meanwhile.
 	lastAnswerPatience = 250 * time.Millisecond
 )
@@ -73,8 +73,8 @@ func (l *Lookout) mayCompare(rest time.Duration) bool {
 // A comparer is the chore that has one replica take its turn at comparing stores.
 type comparer struct {
 	*Shipper
-	// The shard's settled link at the last comparison.
-	compared string
+	// The shard's settled link at the last step.
+	settled string
 }
 
 func (c *comparer) step(ctx context.Context) (time.Duration, error) {
@@ -86,15 +86,20 @@ func (c *comparer) step(ctx context.Context) (time.Duration, error) {
 	if err != nil || v.GetSettledName() == "" {
 		return compareInDoubtEvery, nil //nolint:nilerr // This node may get a seat in the shard at any moment.
 	}
+	// The member's latest link speaks for all that it has saved before.
+	if c.id != catalog.ClusterShard && c.shard.Leads() && v.GetSettledName() != c.settled {
+		lookout.lastToSave.Store(c)
+	}
+	c.settled = v.GetSettledName()
 	rest := compareIdleEvery
 	switch {
 	case lookout.HasOtherStore() || c.missedLinks.Load():
 		rest = compareInDoubtEvery
-	case c.id != catalog.ClusterShard && c.shard.Leads() && v.GetSettledName() != c.compared:
+	case lookout.lastToSave.Load() == c:
 		rest = compareEvery
 	}
 	if lookout.mayCompare(rest) {
-		c.compared = v.GetSettledName()
+		lookout.lastToSave.CompareAndSwap(c, nil)
 		c.missedLinks.Store(false)
 		c.compareStores(ctx, v)
 	}
