@@ -236,6 +236,17 @@ func (r *rig) importBehind(c *client.Client, name string) {
 	tables, err := c.ListTables(ctx, name)
 	r.wantTruth("DropRestoringTable", heard, true, err == nil && len(tables) == 0)
 
+	table, err = r.Client.CreateTable(ctx, &tampv1.TableSpec{Name: name, Format: "f"})
+	must(r.t, err)
+	_, err = r.Client.Import(ctx, &tampv1.ImportRequest{Table: name, Id: table.GetId(), OffsetsInDoubt: true})
+	must(r.t, err)
+	doubted, err := r.Client.GetTable(ctx, name)
+	must(r.t, err)
+	heard = c.TrustOffsets(ctx, "", name)
+	table, err = r.Client.GetTable(ctx, name)
+	r.wantTruth("TrustOffsets", heard, true, err == nil && doubted.GetOffsetsInDoubt() && !table.GetOffsetsInDoubt())
+	must(r.t, r.Client.DropTable(ctx, name, table.GetId()))
+
 	deletion, err := r.Client.DeleteRows(ctx, &tampv1.DeleteRowsRequest{Table: r.createTable(name), Keys: []*tampv1.KeyRange{{MinKey: []byte{}}}})
 	must(r.t, err)
 	ended, err := c.WaitForDeletion(ctx, name, deletion, nil)

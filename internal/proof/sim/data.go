@@ -20,6 +20,8 @@ type keyShape struct {
 	next      map[string]int // By table.
 	// If this is set, so many rows of each run have one hot key. The tables are then of a format that splits keys.
 	hotRows int
+	// Writers add all their runs to one cell of each table.
+	oneCell bool
 }
 
 const longestQuiet = 1500 * ms

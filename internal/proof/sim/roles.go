@@ -81,6 +81,9 @@ func (w *writer) ingest(spec *tampv1.TableSpec, producer string) {
 			for range 1 + random.IntN([]int{2, 2, 2, max(8, int(spec.GetPolicy().GetFanIn()))}[random.IntN(4)]) {
 				run := u.run(w.rows(random, spec))
 				run.Partition, run.Window = pick(w.world, "", "", "", "p"), pick[int64](w.world, 0, 0, 0, -3600)
+				if w.plan.keyShape.oneCell {
+					run.Partition, run.Window = "", 0
+				}
 				// Workers get into the habit of failing before any sound job comes.
 				if w.plan.failingPartition && w.now < w.plan.faultsFor/2 {
 					run.Partition = "p"

@@ -131,7 +131,13 @@ func TestNarrowConditions(t *testing.T) {
 				table.Policy = &tampv1.Policy{FanIn: 4, QuietMs: 300, PurgeMs: 3000, TargetFileBytes: 4 * rowBytes, FullRunBytes: 12 * rowBytes}
 			}
 		}},
-		{"keys that rise with time, and a few late rows", "checked: lifts", func(p *plan) {
+		// A lift needs a deep cell. Where runs are spread over four, only one seed in forty has one.
+		{"keys that rise with time in one cell, and a few late rows", "checked: lifts", func(p *plan) {
+			p.cutting, p.slicing, p.writers, p.ingestGap, p.faultsFor, p.calmFor = true, true, 1, 150*ms, 4*time.Second, 0
+			p.keyShape, p.tables = keyShape{keys: 250, maxRows: 6, lateOneIn: 4, next: map[string]int{}, oneCell: true}, p.tables[:1]
+			p.tables[0].Policy = &tampv1.Policy{FanIn: 3, QuietMs: 1500, TargetFileBytes: 12 * rowBytes}
+		}},
+		{"keys that rise with time, and a few late rows", "checked: moved files", func(p *plan) {
 			p.cutting, p.slicing, p.writers, p.ingestGap, p.faultsFor, p.calmFor = true, true, 1, 150*ms, 4*time.Second, 0
 			p.keyShape = keyShape{keys: 250, maxRows: 6, lateOneIn: 4, next: map[string]int{}}
 			for _, table := range p.tables {
