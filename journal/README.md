@@ -173,11 +173,15 @@ These explain why Tamp has its present shape. Read [Architecture](../docs/archit
 | [The chain](the-chain.md) | How does the store's own history decide who may delete? |
 | [The store lease](the-store-lease.md) | How is a cluster that is cut off kept from serving beside its successor? |
 | [A tail through workers](a-tail-through-workers.md) | Can commits survive the loss of every disk while only workers reach the store? |
+| [Bounding what is unsaved](bounding-what-is-unsaved.md) | How long may a cluster acknowledge changes that it cannot save? |
+| [Which store is the cluster's](which-store-is-the-clusters.md) | What happens when one member's address leads to another store? |
+| [A store that restarts empty](a-store-that-restarts-empty.md) | How is an upload to a wrong store kept from being committed? |
 | [What the chain costs](cost-of-the-chain.md) | Did it slow anything? |
 | [Clones and salvage](clones-and-salvage.md) | How is a cluster rehearsed on real files, and how does a loser get its acknowledged rows back? |
 | [From stamps to the chain](migrating-to-the-chain.md) | How does an upgraded cluster keep what only its store knew? |
 | [Workers check outputs](workers-check-outputs.md) | How does deleting keep up with a fleet that merges large files? |
 | [Pacing the collector](pacing-the-collector.md) | How does deleting keep up without starving the workers? |
+| [One budget for background requests](one-budget-for-the-background.md) | How are checks, sweeps and deletes kept from ending the store lease? |
 | [A path is imported once](a-path-is-imported-once.md) | How are imported names kept unique across shards? |
 | [Undoing an import](undoing-an-import.md) | How is a wrong manifest caught, or taken back? |
 | [Unneeded objects](unneeded-objects.md) | When may an imported object go? |
@@ -185,6 +189,7 @@ These explain why Tamp has its present shape. Read [Architecture](../docs/archit
 | [Removing and replacing files](removing-and-replacing-files.md) | How does a bad file leave its table? |
 | [Packs](packs.md) | How can many small files share one object? |
 | [Calling a deletion erased](erasure.md) | What may still hold deleted rows, and how is each checked? |
+| [Searching for erased rows](searching-for-erased-rows.md) | Where does the search look, and what does it miss? |
 
 ## Operating
 
@@ -212,10 +217,12 @@ These explain why Tamp has its present shape. Read [Architecture](../docs/archit
 | [The dashboard's last hour](the-last-hour.md) | Where are readings and events kept? |
 | [Operations as a package](operations-as-a-package.md) | Where do import, export, restore, repair and verify live, and which checks are the server's? |
 | [Rebuilding lost outputs](rebuilding-lost-outputs.md) | How do the rows of a missing file come back from the files that it was merged from? |
+| [Rebuilding with a loss](rebuilding-with-a-loss.md) | Which rows does a rebuild keep when some ancestors are gone? |
 | [One decision for a recovery](one-decision-for-a-recovery.md) | How do all shards come back in one state? |
 | [One command for recovery](one-command-for-recovery.md) | How does `tamp recover` find the case, and get consent to exactly its losses? |
 | [The first look](the-first-look.md) | What may a shard do after a cold start, before it has read the store? |
 | [Level 5](level-5.md) | Which logs pin level 4, and how is the catalog to be split? |
+| [Level 6](level-6.md) | Which logs and data folders pin level 5? |
 | [Walls inside the catalog](catalog-walls.md) | Which types share the catalog's methods, and what may each reach? |
 | [Rolling to level 4](rolling-to-level-4.md) | How do old logs keep their meaning, and what did those fixes cost? |
 
@@ -242,6 +249,8 @@ These explain why Tamp has its present shape. Read [Architecture](../docs/archit
 | [A newcomer's trial](a-newcomers-trial.md) | Can a first reader explain deleting, place a command and restore a cluster from the docs alone? |
 | [Local cluster ports](local-cluster-ports.md) | How does a killed test node get its port back? |
 | [How long the checks take](ci-time.md) | How do all checks run at once, and keep their time bounds? |
+| [One budget of cores for CI](one-budget-for-ci.md) | Why did checks fail by chance, and how do they share the machine? |
+| [The work that CI refused](the-refused-work.md) | What of it was kept, and what was left out? |
 | [A chained PostgreSQL peer](chained-postgres-peer.md) | What does PostgreSQL gain from Tamp's protocol? |
 | [Checks judged again](checks-judged-again.md) | Which excuses of the checks still hold? |
 | [Stalls, tried again](stalls-tried-again.md) | Which stalls have a fix? |

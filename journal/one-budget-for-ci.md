@@ -25,4 +25,6 @@ A test also waits while the measured load is over the budget. The README's test 
 - The writers of `TestAggregatesMatchOnEverySnapshotUnderFaults` had once reached 4,967 batches, where 320 are usual. Its checker worked out each batch's totals in one thread, which two writers can outrun, and it now uses a pool of processes.
   **I did not reproduce that.** On a busy machine the old checker passed with 152 batches, and the new with 198. Acknowledgements were at most 1.6 and 1.9 s apart, so neither run had a stall. The test now logs that pause, which will tell the two causes apart.
 - `test_a_client_says_that_it_waits_for_the_store_lease` was served 2 s after it had sent its store SIGSTOP, under a lease of 2 s, at a load of about 300. It did not wait for the pause to take hold, and now does. I took that for the cause, and did not reproduce it.
+- The first full run after the fixes failed in fifteen tests. Two had found faults in new fixes: a job's files were moved in place of a merge too readily, and members compared their stores too often for an idle cluster.
+  The others were tests or the simulator's checks that the fixes had outdated, or seeds that no longer reached a state. A second model read each change to a test of faults.
 - A test's store freed its port when it was killed, and all such stores have the same keys. The test now holds the port. No failure has been traced to that.

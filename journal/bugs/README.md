@@ -713,3 +713,143 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 - [A writer could rebuild with a loss, and nothing logged it](a-writer-could-rebuild-with-a-loss.md)
 - [A limited credential could not rebuild its own table](a-limited-admin-could-not-rebuild.md)
 - [A rebuild gave wrong advice, or none](a-rebuild-gave-wrong-advice.md)
+- [The inputs of a backup's damaged or missing file were deleted](a-backups-damaged-file-lost-its-inputs.md)
+- [An open snapshot of a backup lost its files](a-backups-snapshot-had-no-pin.md)
+- [A column of counts skipped a published table's rules](a-column-of-counts-skipped-icebergs-rules.md)
+- [A copied row group kept a deleted value](a-copied-row-group-kept-a-deleted-value.md)
+- [An import's copy contradicted its own pandas types](a-copy-contradicted-its-pandas-types.md)
+- [An Iceberg creation that heard a conflict committed](a-creation-that-heard-a-conflict-committed.md)
+- [A deletion named another team's table](a-deletion-named-another-teams-table.md)
+- [A deletion waits for a file that cannot be merged](a-deletion-waits-for-a-file-that-cannot-be-merged.md)
+- [A folder by day and hour was taken for a Tamp table's](a-folder-by-day-and-hour-was-taken-for-tamps.md)
+- [A folder whose later files add a required column was refused at random](a-folder-was-refused-at-random.md)
+- [A forked child kept a closed listener open](a-forked-child-kept-a-closed-listener.md)
+- [A full `tamp store` was never freed](a-full-local-store-was-never-freed.md)
+- [A kept Iceberg property stopped every append](a-kept-property-stopped-every-append.md)
+- [A kill left empty folders in the local store](a-kill-left-empty-folders-in-the-store.md)
+- [One late row stopped a Python writer's table for good](a-late-row-stopped-a-python-writer.md)
+- [An import from SeaweedFS left files out](a-listing-of-seaweedfs-left-files-out.md)
+- [A listing that lacked many files was believed](a-listing-that-lacked-many-files-was-believed.md)
+- [A long filter killed Python, or failed in DuckDB's view](a-long-filter-killed-python.md)
+- [A look at idle tables stalled every other table](a-look-at-idle-tables-stalled-every-table.md)
+- [A member saved its shards in another store](a-member-saved-its-shards-in-another-store.md)
+- [A member that had the store was not used](a-member-that-had-the-store-was-not-used.md)
+- [A merge turned the uint8 200 into -56](a-merge-changed-a-small-integer.md)
+- [A merge gave older times a zone, and made numbers of bytes](a-merge-gave-older-times-a-zone.md)
+- [A merge kept an Avro schema that lacked a column](a-merge-kept-a-stale-avro-schema.md)
+- [A merge made nested categories unreadable](a-merge-made-nested-categories-unreadable.md)
+- [A move left a lost file's ancestors behind](a-move-left-a-lost-files-ancestors-behind.md)
+- [A part of a merge's record was taken for all of it](a-part-of-a-merges-record-was-taken-for-all.md)
+- [A partial copy of the local store started in silence](a-partial-copy-of-the-store-started-in-silence.md)
+- [A path's date took Spark's older calendar](a-paths-date-took-sparks-older-calendar.md)
+- [An Iceberg plan left out a file of the other zero](a-plan-left-out-the-other-zero.md)
+- [A put lost the column of a Hive path](a-put-lost-a-paths-column.md)
+- [A rebuild brought back rows that had left the table](a-rebuild-brought-back-rows-that-had-left.md)
+- [A rebuild could not repeat two deletions of one job](a-rebuild-could-not-repeat-two-deletions-of-one-job.md)
+- [A rebuild missed a replay from between two recoveries](a-rebuild-missed-a-replay-from-between-two-recoveries.md)
+- [A rebuild put rows with equal keys in another order](a-rebuild-reordered-rows.md)
+- [A rebuild took a damaged ancestor for sound](a-rebuild-took-a-damaged-ancestor-for-sound.md)
+- [A rebuild's advice doubled rows](a-rebuilds-advice-doubled-rows.md)
+- [A recovery by a move paused nothing](a-recovery-by-a-move-paused-nothing.md)
+- [A recovery's steps deleted later rows](a-recoverys-steps-deleted-later-rows.md)
+- [One pack that could not be deleted stopped a shard's sweep](a-refused-pack-stopped-the-sweep.md)
+- [A repeated import doubled rows in a clone](a-repeated-import-doubled-rows-in-a-clone.md)
+- [A replaced cluster gave offsets from its dead history](a-replaced-cluster-gave-offsets-from-its-dead-history.md)
+- [A replay of removed rows was called a duplicate](a-replay-of-removed-rows-was-a-duplicate.md)
+- [A restart ended a late handover](a-restart-ended-a-late-handover.md)
+- [A restart trusted a record whose sync had failed](a-restart-trusted-a-record-whose-sync-had-failed.md)
+- [A table's restore advised deleting later rows](a-restore-advised-deleting-later-rows.md)
+- [A restore finished an upgrade unasked](a-restore-finished-an-upgrade.md)
+- [A restore left a table both exported and packed](a-restore-left-a-table-exported-and-packed.md)
+- [A resumed credential was still refused](a-resumed-credential-was-still-refused.md)
+- [A returning member waited for a silent donor](a-returning-member-waited-for-a-silent-donor.md)
+- [A writer's safe point outlived the history in which it was true](a-safe-point-outlived-its-history.md)
+- [A salvage ignored the guard of an upsert](a-salvage-ignored-the-guard.md)
+- [A scan printed a row that put refused](a-scan-printed-a-row-that-put-refused.md)
+- [A second import let an older file hide a newer one](a-second-import-compared-copies-names.md)
+- [A second import doubled an overwritten partition](a-second-import-doubled-an-overwritten-partition.md)
+- [A second import dropped a partition value's zeros](a-second-import-dropped-leading-zeros.md)
+- [A second import was refused after a null partition](a-second-import-was-refused-after-a-null-partition.md)
+- [A second import was refused for a new file's name](a-second-import-was-refused-for-a-name.md)
+- [A shared pack made a distant store seem close](a-shared-pack-made-a-distant-store-seem-close.md)
+- [A short silence was long enough for an image](a-short-silence-was-long-enough-for-an-image.md)
+- [A slow pack held up the commits of other packs](a-slow-pack-held-up-other-commits.md)
+- [A sound file of RocksDB was called damaged](a-sound-rocksdb-file-was-called-damaged.md)
+- [A table with the most producers could not be restored](a-table-with-the-most-producers-could-not-be-restored.md)
+- [A text of pandas could not give a window](a-text-of-pandas-could-not-give-a-window.md)
+- [A tie during an import hid the imported rows](a-tie-during-an-import-hid-its-rows.md)
+- [A trusted folder that was copied back in place was not noticed](a-trusted-folder-that-was-copied-back-in-place.md)
+- [A worker brought service back late](a-worker-brought-service-back-late.md)
+- [A writer that flushed seldom never got its turn](a-writer-that-flushed-seldom-never-got-its-turn.md)
+- [Aborting an upload destroyed a committed file in SeaweedFS](an-abort-destroyed-a-committed-file.md)
+- [A `SlowDown` that came before the body was not waited out](an-early-slowdown-was-not-waited-out.md)
+- [pyiceberg could not append to a column named "CO₂ ppm"](an-engines-spelling-of-a-name-was-unknown.md)
+- [An import of another Tamp table's folder doubled its rows](an-import-doubled-another-tamp-tables-rows.md)
+- [An import refused one writer's INT96 files](an-import-refused-one-writers-int96-files.md)
+- [An import took an sstable with a key that was too long](an-import-took-an-sstable-with-a-long-key.md)
+- [An import took files that Tamp cannot read](an-import-took-files-that-tamp-cannot-read.md)
+- [An inexact rebuild dropped a row that an unrelated file had too](an-inexact-rebuild-dropped-a-twin.md)
+- [An interrupt left Python's follower of many tables stale](an-interrupt-left-a-follower-stale.md)
+- [An overwrite in another folder doubled rows](an-overwrite-in-another-folder-doubled-rows.md)
+- [An unchecked import put rows in the wrong cell](an-unchecked-import-put-rows-in-the-wrong-cell.md)
+- [A sound file that could not be merged never left its pack](an-unmergeable-file-never-left-its-pack.md)
+- [An upload to a wrong store was committed once the right one was back](an-upload-to-a-wrong-store-was-committed-later.md)
+- [Another program took the local store's reserve](another-program-took-the-stores-reserve.md)
+- [AppendAll hid rows that it had set aside](appendall-hid-rows-that-it-set-aside.md)
+- [Backups expired before a recovery was finished](backups-expired-before-a-recovery-was-finished.md)
+- [Files left their packs far later than promised](copies-out-of-packs-crawled.md)
+- [Copies out of packs starved merges for good](copies-out-of-packs-starved-merges.md)
+- [Downsampling lost its count, or stopped folding, in silence](downsampling-lost-its-count-in-silence.md)
+- [*Erased* was said while a cancelled request had the key](erased-beside-a-cancelled-request.md)
+- [*Erased* was said while a dropped source's history had the key](erased-beside-a-dropped-sources-history.md)
+- [*Erased* was said while the originals of a dropped source's import had the row](erased-beside-a-dropped-sources-originals.md)
+- [*Erased* was said while old versions of a dropped source's packs had the key](erased-beside-a-dropped-sources-packs.md)
+- [*Erased* stayed after an old file was copied back into the store](erased-beside-a-file-that-was-copied-back.md)
+- [*Erased* was said while a late upload from before a restore had the row](erased-beside-a-late-upload-from-before-a-restore.md)
+- [*Erased* was said while an engine's own file had the row](erased-beside-an-engines-own-file.md)
+- [*Erased* was said while the catalog had the name of an imported folder](erased-beside-an-imported-folders-name.md)
+- [*Erased* was said while an interrupted import's copies had the row](erased-beside-an-interrupted-imports-copies.md)
+- [*Erased* was said while a slow writer's upload had the row](erased-beside-an-open-lease.md)
+- [*Erased* was said while the deletion's own request was in the store](erased-beside-its-own-request.md)
+- [*Erased* was said while the originals of two imports had the row](erased-beside-originals-in-two-top-folders.md)
+- [*Erased* was said while an unfinished upload in parts had the row](erased-beside-unfinished-parts.md)
+- [*Erased* was said for up to a minute after a rollback of the store](erased-just-after-a-rollback.md)
+- [*Erased* went back to *done* without cause](erased-was-taken-back-without-cause.md)
+- [Garbage crawled when a backup of dropped rows ended](garbage-crawled-after-a-backup-of-dropped-rows.md)
+- [Mending went by one member's memory and view](mending-went-by-one-members-memory-and-view.md)
+- [A deletion was never called erased in a bucket with versioning](never-erased-in-a-bucket-with-versioning.md)
+- [A writer's new columns were not logged](new-columns-were-not-logged.md)
+- [No rewrite gave some files a published table's new columns](no-rewrite-gave-some-files-new-columns.md)
+- [One flipped bit undid the local store's last writes](one-flipped-bit-undid-the-stores-last-writes.md)
+- [One put of a map with optional keys broke every Python snapshot](one-put-of-a-map-broke-python.md)
+- [One tenant stopped the metrics example](one-tenant-stopped-the-metrics-example.md)
+- [New format options added names that rows could not](options-added-names-that-rows-could-not.md)
+- [`--plain-files` named files before their sync](plain-files-were-named-before-their-sync.md)
+- [Producers filled the memory, and coordinators died again at each start](producers-filled-the-memory.md)
+- [pyiceberg could not stage a table by the day](pyiceberg-could-not-stage-a-table-by-the-day.md)
+- [Python believed a false count of nulls](python-believed-a-false-count-of-nulls.md)
+- [Python could not write 10 to 32 MiB to a store with its own authority](python-could-not-write-middle-sized-files-with-tls.md)
+- [Python could not write to a table with an ENUM column](python-could-not-write-to-an-enum.md)
+- [Python opened a wide imported file slowly](python-opened-a-wide-imported-file-slowly.md)
+- [Python repeated an upload under its name](python-repeated-an-upload-under-its-name.md)
+- [Python left out the rows after an empty page](python-stopped-at-an-empty-page.md)
+- [Python's uploads minded settings that its reads ignore](python-uploads-minded-settings-that-reads-ignore.md)
+- [`tamp recover` never reached tables past the first 500](recover-never-reached-tables-past-the-first-500.md)
+- [`remove-file` overlooked inputs in packs](remove-file-overlooked-inputs-in-packs.md)
+- [The rewrites of a deletion starved merges](rewrites-starved-merges.md)
+- [Status said that all was well while no table was served](status-said-that-all-was-well-while-no-table-was-served.md)
+- [The collector swamped a slow store, and the cluster stopped](the-collector-swamped-a-slow-store.md)
+- [The dashboard misled in small ways](the-dashboard-misled-in-small-ways.md)
+- [The drill had its own rules for rebuilds](the-drill-had-its-own-rules-for-rebuilds.md)
+- [The first release serves a folder that has a database](the-first-release-serves-a-folder-with-a-database.md)
+- [The Iceberg catalog kept its first addresses](the-iceberg-catalog-kept-its-first-addresses.md)
+- [The lab paused merging before any job had ended](the-lab-paused-merging-too-soon.md)
+- [The local store broke three of S3's conditions](the-local-store-broke-three-conditions.md)
+- [The local store served its own files](the-local-store-served-its-own-files.md)
+- [The only member that could lead waited a second](the-only-member-that-could-lead-waited-a-second.md)
+- [The plan offered a way back that did not exist](the-plan-offered-a-way-back-that-did-not-exist.md)
+- [The plan promised salvages that could not be](the-plan-promised-salvages-that-could-not-be.md)
+- [The replay of a damaged file was swept](the-replay-of-a-damaged-file-was-swept.md)
+- [The safe defaults were a mark that could be lacked or lost](the-safe-defaults-were-a-mark-that-could-be-lacked-or-lost.md)
+- [Two files that outgrew a worker's disk were rewritten for ever](two-files-were-rewritten-for-ever.md)
+- [Writes were acknowledged for hours, and saved nowhere](writes-were-acknowledged-for-hours-and-saved-nowhere.md)
