@@ -853,3 +853,4 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 - [The safe defaults were a mark that could be lacked or lost](the-safe-defaults-were-a-mark-that-could-be-lacked-or-lost.md)
 - [Two files that outgrew a worker's disk were rewritten for ever](two-files-were-rewritten-for-ever.md)
 - [Writes were acknowledged for hours, and saved nowhere](writes-were-acknowledged-for-hours-and-saved-nowhere.md)
+- [Large deletions travel in each lease, and fill a coordinator's memory](large-deletions-travel-in-each-lease.md)
