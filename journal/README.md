@@ -234,6 +234,7 @@ These explain why Tamp has its present shape. Read [Architecture](../docs/archit
 | [A review of rebuilds and templates](review-of-rebuilds-and-templates.md) | Can a rebuild with consent bring back a deleted row, or a template surprise a program? |
 | [A review of the checker's false alarms](review-of-the-checkers-false-alarms.md) | Is the checker as strict once it passes the seeds that it had wrongly failed? |
 | [A review of the tests of level 5](review-of-the-tests-of-level-5.md) | Is each changed fault test as strict as it was? |
+| [A review of the tests of level 6](review-of-the-tests-of-level-6.md) | Which changed tests were weaker, and how were they repaired? |
 | [A review of the tests of packs and slices](review-of-the-tests-of-packs-and-slices.md) | Which changed fault tests and promises are weaker? |
 | [A review of the tests of recover and offsets](review-of-the-tests-of-recover-and-offsets.md) | Which changed fault tests are weaker, and which failed only because they were wrong? |
 | [Checking by file](checking-by-file.md) | How is a history judged once a job may take part of a run? |
