@@ -15,11 +15,17 @@ func TestBackgroundReadsFillAStoreButNotItsQueue(t *testing.T) {
 		name  string
 		disks int
 		each  time.Duration
+		// So many of the three nodes have read the store while it was idle. The others take some of its queue for its distance.
+		sawIdle  int
+		mostWait time.Duration
 	}{
-		{"50 a second", 1, 20 * time.Millisecond},
-		{"200 a second", 4, 20 * time.Millisecond},
-		{"distant", 600, 600 * time.Millisecond},
-		{"quick", 400, 100 * time.Millisecond},
+		// Here a node is held at the least limit for long enough to do the same.
+		{"50 a second", 1, 20 * time.Millisecond, 3, 2 * time.Second},
+		{"200 a second", 4, 20 * time.Millisecond, 3, time.Second},
+		{"distant", 600, 600 * time.Millisecond, 3, time.Second},
+		{"quick", 400, 100 * time.Millisecond, 3, time.Second},
+		{"50 a second, and two nodes join a queue", 1, 20 * time.Millisecond, 1, 2 * time.Second},
+		{"200 a second, and two nodes join a queue", 4, 20 * time.Millisecond, 1, 2 * time.Second},
 	} {
 		t.Run(store.name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -38,19 +44,27 @@ func TestBackgroundReadsFillAStoreButNotItsQueue(t *testing.T) {
 				var reads atomic.Int64
 				var readers sync.WaitGroup
 				nodes := []*Store{{timeout: time.Hour}, {timeout: time.Hour}, {timeout: time.Hour}}
-				for i := range 3 * 1024 {
-					readers.Go(func() {
-						for ctx.Err() == nil && read(InBackground(ctx), nodes[i%3]) == nil {
-							reads.Add(1)
-						}
-					})
+				for _, s := range nodes[:store.sawIdle] {
+					if err := read(ctx, s); err != nil {
+						t.Fatal(err)
+					}
 				}
-				// The first requests are sent before anything is known of the store.
+				for _, s := range nodes {
+					for range 1024 {
+						readers.Go(func() {
+							for ctx.Err() == nil && read(InBackground(ctx), s) == nil {
+								reads.Add(1)
+							}
+						})
+					}
+					synctest.Wait()
+				}
+				// The first requests are sent before it is known how many the store can take.
 				time.Sleep(15 * time.Second)
 				before, end := reads.Load(), time.Now().Add(seconds*time.Second)
 				for ; time.Now().Before(end); time.Sleep(time.Second) {
 					began := time.Now()
-					if err := read(ctx, nodes[0]); err != nil || time.Since(began) > store.each+time.Second {
+					if err := read(ctx, nodes[0]); err != nil || time.Since(began) > store.each+store.mostWait {
 						t.Errorf("a look took %v: %v", time.Since(began), err)
 					}
 				}

@@ -59,9 +59,11 @@ func TestWhatARehearsalDropsAtOnceIsInItsEpochsBackup(t *testing.T) {
 				time.Sleep(time.Minute)
 				w.TakeOver(&tampv1.TakeoverRequest{})
 				time.Sleep(aWhile)
-				if epochs := w.epochs(); len(epochs) != 1 {
+				// The second is the takeover's own, which an operator deletes to finish the recovery.
+				if epochs := w.epochs(); len(epochs) != 2 || !w.find(epochs[1]).Recovery {
 					t.Fatalf("the epochs' backups are %v", epochs)
 				}
+				w.deleteBackup(w.epochs()[1])
 				w.ResumeDropped()
 				w.wantAfterAWhile(kept, files...)
 				w.wantBackup(w.epochs()[0], files...)
