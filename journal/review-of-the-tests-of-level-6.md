@@ -67,3 +67,11 @@ The model ran five trials, each once, with test files changed outside the reposi
 Every other verdict comes from reading, and so do those on the repairs as they were committed. It did not run the simulator, the chaos tests, Python's tests, the scripts or CI. It took the authors' word for why each simulated seed had failed, and for how often seeds reach a state.
 
 It did not review new test files, the recorded fixtures, or the product's code beyond what a verdict needed. It read only the start of the new code for CI's budget. Tests that went with `tamp top`, templates, `--prefix` and the Prometheus example have no verdict. No existing file of the chaos or ageing tests was changed, though the chaos tests use the checker above.
+
+## Three later changes
+
+The next full run failed in three more tests.
+
+- Two did not expect that a recovery now makes a backup of its own more often, and keeps earlier backups until it is finished. A further model found the change to `TestWhatARehearsalDropsAtOnceIsInItsEpochsBackup` as strict.
+  `TestAnOverrideFromAStaleDiskGoesOnFromTheStore` now demands that the backup stays, finishes the recovery, and then demands its expiry as before. **No second model has read that change.**
+- That model rejected a longer limit in [the test of the background budget](one-budget-for-the-background.md), and proposed an expected failure. It has not read the result.

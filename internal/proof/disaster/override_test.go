@@ -67,6 +67,10 @@ func TestAnOverrideFromAStaleDiskGoesOnFromTheStore(t *testing.T) {
 	r.tamp("resume", "--all", "--deleting")
 	r.wantDeleting(r.store)
 	r.store.wantFiles(exported)
+	if backups := r.tamp("backup", "list"); !strings.Contains(backups, id) {
+		t.Errorf("the backup has expired before the recovery was finished:\n%s", backups)
+	}
+	r.recover([]string{"--finish"})
 	r.await("the backup to expire", func() bool { return !strings.Contains(r.tamp("backup", "list"), id) })
 }
 
