@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -11,109 +12,174 @@ import (
 //
 // A store serves requests in about the order of their arrival. Say that it does 200 a second, and the collector has 3,000 reads
 // in flight. The look that renews the store lease then waits 15 s behind them. So background requests wait in this process,
-// and only so many are sent at once. All other requests go straight to the store. See journal/one-budget-for-the-background.md.
+// and only so many are sent at once. All other requests go straight to the store. budgetlimit.go says how many that is.
+// See journal/one-budget-for-the-background.md.
 
-const (
-	// These bound the background requests in flight. The limit begins at firstBudget, and returns to it after a rest.
-	leastBudget, firstBudget, mostBudget = 4, 64, 256
-	budgetRest                           = 5 * time.Second
-	// A read is late if it takes this much longer than twice the store's time with no queue.
-	allowedQueueing = 500 * time.Millisecond
-	// That time counts as no more than this, in case the queue of other processes is mistaken for it.
-	slowestUnqueued = 500 * time.Millisecond
+// Requests without a Share are reads and listings, which end soon and need no more places than this.
+const mostUnshared = 256
+
+type (
+	backgroundKey struct{}
+	shareKey      struct{}
+	lookKey       struct{}
 )
-
-type backgroundKey struct{}
 
 // InBackground returns a context whose requests nobody waits for. They share one limit, which shrinks when the store's answers are late.
 func InBackground(ctx context.Context) context.Context {
 	return context.WithValue(ctx, backgroundKey{}, true)
 }
 
-// A budget admits background requests in order of arrival. The zero budget is ready for use.
+func isBackground(ctx context.Context) bool { return ctx.Value(backgroundKey{}) != nil }
+
+// AsLook returns a context whose listings are short, so that their times show the store's queue as those of reads do.
+func AsLook(ctx context.Context) context.Context { return context.WithValue(ctx, lookKey{}, true) }
+
+func isLook(ctx context.Context) bool { return ctx.Value(lookKey{}) != nil }
+
+// A Share is one caller's part of the budget. While requests must wait, each Share gets places in proportion to its backlog,
+// so that all backlogs end together, and one that has no place gets the next. The requests without a Share get up to half.
+type Share struct{ backlog atomic.Int64 }
+
+// SetBacklog says how many objects the caller has yet to delete.
+func (s *Share) SetBacklog(objects int) { s.backlog.Store(int64(objects)) }
+
+// WithShare returns a context whose background requests count towards a share.
+func WithShare(ctx context.Context, share *Share) context.Context {
+	return context.WithValue(ctx, shareKey{}, share)
+}
+
+// A claim is the requests of one Share, or of none, that are in flight or waiting.
+type claim struct {
+	share    *Share
+	inFlight int
+	waiting  []waiter
+}
+
+type waiter struct {
+	arrival uint64
+	turn    chan struct{}
+}
+
+// A budget admits background requests. The zero budget is ready for use.
 type budget struct {
 	mu       sync.Mutex
-	limit    float64
+	limit    budgetLimit
 	inFlight int
-	waiting  []chan struct{}
+	claims   []*claim
+	arrivals uint64
 	usedAt   time.Time
-
-	// unqueued is the time of the quickest read. hasRoom is set if the latest one was far from late.
-	unqueued time.Duration
-	hasRoom  bool
-	cutAt    time.Time
 }
 
 // enter returns when a request may be sent, and reports whether that took any time. Unless it fails, leave must follow.
-func (b *budget) enter(ctx context.Context) (waited bool, err error) {
+func (b *budget) enter(ctx context.Context) (_ *claim, waited bool, err error) {
+	share, _ := ctx.Value(shareKey{}).(*Share)
 	b.mu.Lock()
 	if b.inFlight == 0 && time.Since(b.usedAt) > budgetRest {
-		b.limit = firstBudget
+		b.limit.reset()
 	}
-	if len(b.waiting) == 0 && b.inFlight < int(b.limit) {
-		b.inFlight++
+	c := b.claimOf(share)
+	if len(c.waiting) == 0 && b.hasPlaceFor(c) {
+		b.inFlight, c.inFlight = b.inFlight+1, c.inFlight+1
 		b.mu.Unlock()
-		return false, nil
+		return c, false, nil
 	}
-	turn := make(chan struct{})
-	b.waiting = append(b.waiting, turn)
+	b.arrivals++
+	w := waiter{b.arrivals, make(chan struct{})}
+	c.waiting = append(c.waiting, w)
 	b.mu.Unlock()
 	select {
-	case <-turn:
-		return true, nil
+	case <-w.turn:
+		return c, true, nil
 	case <-ctx.Done():
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if i := slices.Index(b.waiting, turn); i >= 0 {
-		b.waiting = slices.Delete(b.waiting, i, i+1)
+	if i := slices.Index(c.waiting, w); i >= 0 {
+		c.waiting = slices.Delete(c.waiting, i, i+1)
 	} else {
-		b.passOn()
+		b.inFlight, c.inFlight = b.inFlight-1, c.inFlight-1
 	}
-	return true, ctx.Err()
+	b.passOn()
+	return nil, true, ctx.Err()
 }
 
-func (b *budget) leave() {
+func (b *budget) leave(c *claim) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.hasRoom && len(b.waiting) > 0 {
-		b.limit = min(b.limit+0.5, mostBudget)
-	}
+	b.inFlight, c.inFlight, b.usedAt = b.inFlight-1, c.inFlight-1, time.Now()
 	b.passOn()
 }
 
-// passOn frees a request's place.
-func (b *budget) passOn() {
-	b.inFlight, b.usedAt = b.inFlight-1, time.Now()
-	for len(b.waiting) > 0 && b.inFlight < int(b.limit) {
-		close(b.waiting[0])
-		b.waiting, b.inFlight = b.waiting[1:], b.inFlight+1
+func (b *budget) claimOf(share *Share) *claim {
+	for _, c := range b.claims {
+		if c.share == share {
+			return c
+		}
 	}
+	b.claims = append(b.claims, &claim{share: share})
+	return b.claims[len(b.claims)-1]
 }
 
-// noteRead takes a read or a look that has just got its answer, in the background or not. Only their times show the store's queue:
+func (b *budget) hasPlaceFor(c *claim) bool {
+	return b.inFlight < int(b.limit.places) && (c.share != nil || c.inFlight < mostUnshared)
+}
+
+// passOn gives out the free places.
+func (b *budget) passOn() {
+	for c := b.neediest(); c != nil; c = b.neediest() {
+		close(c.waiting[0].turn)
+		c.waiting, c.inFlight, b.inFlight = c.waiting[1:], c.inFlight+1, b.inFlight+1
+	}
+	b.claims = slices.DeleteFunc(b.claims, func(c *claim) bool { return c.inFlight+len(c.waiting) == 0 })
+}
+
+// neediest returns the claim that gets the next place, or nil if there is no place or no such claim.
+func (b *budget) neediest() (best *claim) {
+	var all int64
+	for _, c := range b.claims {
+		if c.share != nil {
+			all += c.share.backlog.Load()
+		}
+	}
+	var least float64
+	for _, c := range b.claims {
+		if len(c.waiting) == 0 || !b.hasPlaceFor(c) {
+			continue
+		}
+		weight := all
+		if c.share != nil {
+			weight = c.share.backlog.Load()
+		}
+		held := float64(c.inFlight) / float64(max(weight, 1))
+		if best == nil || held < least || held == least && c.waiting[0].arrival < best.waiting[0].arrival {
+			best, least = c, held
+		}
+	}
+	return best
+}
+
+// noteRead takes a read or a look that has just ended, in the background or not. Only their times show the store's queue:
 // a page of deletes may take seconds in an idle store.
-func (b *budget) noteRead(sent time.Time, answered bool) {
-	took := time.Since(sent)
+func (b *budget) noteRead(kind readKind, sent time.Time, answered bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	// At the least limit, a late answer is not this process's doing.
-	if answered && (b.unqueued == 0 || took < b.unqueued || b.limit == leastBudget && sent.After(b.cutAt.Add(budgetRest))) {
-		b.unqueued = min(took, slowestUnqueued)
-	}
-	late := 2*b.unqueued + allowedQueueing
-	b.hasRoom = answered && took < late-allowedQueueing/2
-	// A read from before the last cut says nothing of the present limit.
-	if took > late && sent.After(b.cutAt) && b.limit > leastBudget {
-		b.limit, b.cutAt = max(b.limit*min(late.Seconds()/took.Seconds(), 0.7), leastBudget), time.Now()
-	}
+	isFull := b.inFlight >= int(b.limit.places) && slices.ContainsFunc(b.claims, func(c *claim) bool { return len(c.waiting) > 0 })
+	b.limit.note(kind, sent, answered, isFull)
+	b.passOn()
+}
+
+// readTime returns what a read or a look has lately taken, or 0.
+func (b *budget) readTime() time.Duration {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.limit.lately(time.Now())
 }
 
 // admit waits for a background request's turn. The caller must call leave once the request has ended, unless admit fails.
 func (s *Store) admit(ctx context.Context) (leave func(), waited bool, err error) {
-	if ctx.Value(backgroundKey{}) == nil {
+	if !isBackground(ctx) {
 		return func() {}, false, nil
 	}
-	waited, err = s.background.enter(ctx)
-	return s.background.leave, waited, err
+	c, waited, err := s.background.enter(ctx)
+	return func() { s.background.leave(c) }, waited, err
 }

@@ -28,7 +28,7 @@ func (store queuedStore) longestWaitOfALook(t *testing.T) (longest time.Duration
 		disks := make(chan struct{}, store.disks)
 		read := func(ctx context.Context, s *Store) error {
 			return s.do(ctx, call{}, func(context.Context) error {
-				defer s.background.noteRead(time.Now(), true)
+				defer s.background.noteRead(objectRead, time.Now(), true)
 				disks <- struct{}{}
 				time.Sleep(store.each)
 				<-disks
@@ -69,8 +69,8 @@ func (store queuedStore) longestWaitOfALook(t *testing.T) (longest time.Duration
 		cancel()
 		readers.Wait()
 		for _, s := range nodes {
-			if s.background.inFlight != 0 || len(s.background.waiting) != 0 {
-				t.Errorf("%d places are still taken, and %d are waited for", s.background.inFlight, len(s.background.waiting))
+			if s.background.inFlight != 0 || len(s.background.claims) != 0 {
+				t.Errorf("%d places are still taken, and %d claims are left", s.background.inFlight, len(s.background.claims))
 			}
 		}
 	})
@@ -80,6 +80,9 @@ func (store queuedStore) longestWaitOfALook(t *testing.T) (longest time.Duration
 func TestBackgroundReadsFillAStoreButNotItsQueue(t *testing.T) {
 	for _, store := range []queuedStore{
 		{"200 a second", 4, 20 * time.Millisecond, 3},
+		{"50 a second", 1, 20 * time.Millisecond, 3},
+		{"50 a second, and new to two nodes", 1, 20 * time.Millisecond, 1},
+		{"200 a second, and new to two nodes", 4, 20 * time.Millisecond, 1},
 		{"distant", 600, 600 * time.Millisecond, 3},
 		{"quick", 400, 100 * time.Millisecond, 3},
 		{"distant, and new to every node", 600, 600 * time.Millisecond, 0},
@@ -87,23 +90,6 @@ func TestBackgroundReadsFillAStoreButNotItsQueue(t *testing.T) {
 	} {
 		t.Run(store.name, func(t *testing.T) {
 			if wait := store.longestWaitOfALook(t); wait > time.Second {
-				t.Errorf("a look waited %v", wait)
-			}
-		})
-	}
-}
-
-// A node takes the queue for the store's distance if it begins behind it, or is held at the least limit for long.
-func TestKnownBugANodeTakesOtherNodesQueueForTheStoresDistance(t *testing.T) {
-	for _, store := range []queuedStore{
-		{"50 a second", 1, 20 * time.Millisecond, 3},
-		{"50 a second, and new to two nodes", 1, 20 * time.Millisecond, 1},
-		{"200 a second, and new to two nodes", 4, 20 * time.Millisecond, 1},
-	} {
-		t.Run(store.name, func(t *testing.T) {
-			if wait := store.longestWaitOfALook(t); wait <= time.Second {
-				t.Errorf("the bug is gone: a look waited only %v", wait)
-			} else if wait > 2*time.Second {
 				t.Errorf("a look waited %v", wait)
 			}
 		})
@@ -125,4 +111,69 @@ func TestADeleteThatWaitedForTheBudgetIsCheckedAgain(t *testing.T) {
 			t.Errorf("three requests waited, and %d were checked", checks.Load())
 		}
 	})
+}
+
+// keepBusy has a node want so many requests in flight until the test ends, and returns the count of those that have ended.
+func keepBusy(ctx context.Context, t *testing.T, s *Store, wanted int, request func()) *atomic.Int64 {
+	t.Helper()
+	var (
+		ended    atomic.Int64
+		requests sync.WaitGroup
+	)
+	for range wanted {
+		requests.Go(func() {
+			for ctx.Err() == nil && s.do(InBackground(ctx), call{}, func(context.Context) error { request(); return nil }) == nil {
+				ended.Add(1)
+			}
+		})
+	}
+	t.Cleanup(requests.Wait)
+	return &ended
+}
+
+func TestSharesGetPlacesByTheirBacklogsAndNoneStarves(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &Store{timeout: time.Hour}
+		busy := func(backlog int) *atomic.Int64 {
+			share := &Share{}
+			share.SetBacklog(backlog)
+			defer synctest.Wait()
+			return keepBusy(WithShare(t.Context(), share), t, s, 200, func() { time.Sleep(time.Second) })
+		}
+		small, large, tiny := busy(10_000), busy(30_000), busy(1)
+		time.Sleep(100 * time.Second)
+		if large.Load() < 5*small.Load()/2 || large.Load() > 7*small.Load()/2 || tiny.Load() < 90 {
+			t.Errorf("backlogs of 30,000, 10,000 and 1 got %d, %d and %d requests", large.Load(), small.Load(), tiny.Load())
+		}
+	})
+}
+
+// In these stores more requests make none slower, so the budget has no cause to stay small.
+func TestSlowAnswersThatAreNoQueueDoNotHoldTheBudgetDown(t *testing.T) {
+	for name, took := range map[string]func(n int64) time.Duration{
+		"one read in ten takes 3 s": func(n int64) time.Duration {
+			if n%10 == 0 {
+				return 3 * time.Second
+			}
+			return 100 * time.Millisecond
+		},
+		"every read takes 1.7 s": func(int64) time.Duration { return 1700 * time.Millisecond },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := &Store{timeout: time.Hour}
+				var sent atomic.Int64
+				keepBusy(t.Context(), t, s, 300, func() {
+					defer s.background.noteRead(objectRead, time.Now(), true)
+					time.Sleep(took(sent.Add(1)))
+				})
+				time.Sleep(2 * time.Minute)
+				s.background.mu.Lock()
+				defer s.background.mu.Unlock()
+				if s.background.inFlight < firstBudget {
+					t.Errorf("%d requests are in flight", s.background.inFlight)
+				}
+			})
+		})
+	}
 }

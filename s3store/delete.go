@@ -74,9 +74,9 @@ func (s *Store) deleteBatch(ctx context.Context, pending map[string]bool, failed
 			began := time.Now()
 			err := s.deleteTogether(ctx, part, pending, failed)
 			if err == nil {
-				s.batchSizer.observe(len(part), time.Since(began), s.timeout)
+				s.noteBatch(len(part), time.Since(began))
 			} else if errors.Is(ctx.Err(), context.DeadlineExceeded) && time.Since(began) > s.timeout/2 {
-				s.batchSizer.observe(len(part), s.timeout, s.timeout)
+				s.noteBatch(len(part), s.timeout)
 			}
 			if unsupported(err) {
 				s.noBatchDelete.Store(true)

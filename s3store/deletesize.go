@@ -14,8 +14,11 @@ const (
 	batchShareOfTimeout = 8
 	leastBatchKeys      = 16
 	// Until a server has shown its speed, a batch has this many keys. A whole page could take the time limit and then be sent again.
-	firstBatchKeys = 100
-	// So many shortened batches of one Store may be in flight.
+	firstBatchKeys = leastBatchKeys
+	// A store that takes each key in turn does more only if it gets more batches at once. So a batch should take only this long,
+	// or so many times as long as a read. The latter keeps batches whole where it is each request that is slow, and not each key.
+	briefBatch, readsPerBatch = 2 * time.Second, 6
+	// So many shortened batches of one Store may be in flight. The budget bounds those in the background.
 	shortBatchesAtOnce = 128
 )
 
@@ -33,7 +36,17 @@ func (b *batchSizer) keys() int { return PageSize - int(b.fewer.Load()) }
 
 // observe adjusts the size after a batch of n keys took so long. A batch that met the time limit would have taken longer.
 func (b *batchSizer) observe(n int, took, timeout time.Duration) {
-	keys, target := b.keys(), timeout/batchShareOfTimeout
+	b.aimAt(timeout/batchShareOfTimeout, n, took, timeout)
+}
+
+// noteBatch takes the time of a batch of deletes.
+func (s *Store) noteBatch(n int, took time.Duration) {
+	target := min(max(briefBatch, readsPerBatch*s.background.readTime()), s.timeout/batchShareOfTimeout)
+	s.batchSizer.aimAt(target, n, took, s.timeout)
+}
+
+func (b *batchSizer) aimAt(target time.Duration, n int, took, timeout time.Duration) {
+	keys := b.keys()
 	switch {
 	case took >= timeout:
 		keys = min(keys, n/batchShareOfTimeout/2)
@@ -58,11 +71,7 @@ func (s *Store) deleteInShortBatches(ctx context.Context, pending map[string]boo
 	for paths := range slices.Chunk(slices.Sorted(maps.Keys(pending)), s.batchSizer.keys()) {
 		batches.Go(func() {
 			left, refused := setOf(paths), map[string]error{}
-			batchErr := s.shortBatches.Acquire(ctx, 1)
-			if batchErr == nil {
-				batchErr = s.deleteBatch(ctx, left, refused, true, false)
-				s.shortBatches.Release(1)
-			}
+			batchErr := s.deleteShortBatch(ctx, left, refused)
 			mu.Lock()
 			defer mu.Unlock()
 			maps.Copy(failed, refused)
@@ -78,6 +87,16 @@ func (s *Store) deleteInShortBatches(ctx context.Context, pending map[string]boo
 	}
 	batches.Wait()
 	return err
+}
+
+func (s *Store) deleteShortBatch(ctx context.Context, pending map[string]bool, failed map[string]error) error {
+	if !isBackground(ctx) {
+		if err := s.shortBatches.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer s.shortBatches.Release(1)
+	}
+	return s.deleteBatch(ctx, pending, failed, true, false)
 }
 
 func setOf(paths []string) map[string]bool {

@@ -38,9 +38,13 @@ type hedges struct {
 func (s *Store) open(ctx context.Context, r request) (_ *http.Response, err error) {
 	kind, limited := r.kind(), hedge.LimitOf(ctx) != 0
 	isRead := kind == getRequest || kind == headRequest || kind == listRequest && limited
-	if isRead {
+	if isRead || kind == listRequest && isLook(ctx) {
+		timedAs := objectRead
+		if kind == listRequest {
+			timedAs = listingRead
+		}
 		defer func(sent time.Time) {
-			if s.background.noteRead(sent, err == nil); limited && err == nil {
+			if s.background.noteRead(timedAs, sent, err == nil); limited && err == nil {
 				s.hedges.readBefore.Store(s.hedges.lastRead.Swap(int64(time.Since(sent))))
 			}
 		}(time.Now())

@@ -57,7 +57,7 @@ func (e *endedEditions) step(ctx context.Context) (time.Duration, error) {
 		}
 	}
 	// What the store keeps is met again by a later pass.
-	if _, err := e.deleteSome(ctx, store, pass.paths); err != nil {
+	if _, err := e.deletionIn(ctx, store).some(ctx, pass.paths); err != nil {
 		return 0, err
 	}
 	if err := e.abortEnded(ctx, store, pass); err != nil {

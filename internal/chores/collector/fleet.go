@@ -22,6 +22,8 @@ type openRound struct {
 	store *site
 	// batch is nil once nothing is left with the workers.
 	batch *checks.Batch
+	// checked is set once the coordinator has begun its own reads.
+	checked bool
 	// read holds the paths that have been through the batch, and unsound why any path is not known to be sound.
 	read    map[string]bool
 	unsound map[string]error

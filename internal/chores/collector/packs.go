@@ -99,7 +99,7 @@ func (c *collector) deletePacks(ctx context.Context, store *site, sweep collect.
 		var undeleted map[string]error
 		var err error
 		if store != nil {
-			if undeleted, err = c.deleteSome(ctx, store, paths); err != nil {
+			if undeleted, err = c.deletionIn(ctx, store).some(ctx, paths); err != nil {
 				return err
 			}
 		}

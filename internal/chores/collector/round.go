@@ -24,6 +24,8 @@ type Round struct {
 	removals []removal
 	// files measures the round's work, in deletions.
 	files int
+	// objects counts those that it would delete, and behind estimates those that were due and did not fit in it.
+	objects, behind int
 	// It retries held removals.
 	retry bool
 }
@@ -51,6 +53,7 @@ func DueRound(tables []*collect.Garbage, taken map[catalog.TableID]uint64, maxFi
 			r.add(table, due, desk)
 			taken[table.Table()] = due.Number
 			if r.files >= limit {
+				r.behind += int(table.Deletable-due.Number) * len(due.Paths)
 				break
 			}
 		}
@@ -98,6 +101,7 @@ func (r *Round) add(table *collect.Garbage, rm collect.Removal, desk *checks.Des
 		}
 	}
 	r.removals = append(r.removals, removal{Removal: rm, table: table, kept: rm.Claimed, offered: slots > 0})
+	r.objects += len(rm.Paths)
 	r.files += max(1, len(rm.Paths)) // One of imported objects has no paths, and still costs its check.
 	r.files += (len(rm.Heirs()) + len(rm.Spared())) / heirsPerFile
 }

@@ -2,8 +2,6 @@ package collector
 
 import (
 	"errors"
-	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -57,24 +55,5 @@ func TestASweepWaitsOnlyForSlowDeletesAndNotForEver(t *testing.T) {
 		wantWait(longestGivingWay)
 		time.AfterFunc(3*time.Second-time.Millisecond, func() { c.deletingSince.Store(nil) })
 		wantWait(3 * time.Second)
-	})
-}
-
-// A sweep's listing is old by the time that it is judged. Files that were deleted meanwhile then look like orphans.
-func TestWhileDeletesAreSlowASweepDeletesOnlyOrphansThatAreStillThere(t *testing.T) {
-	inWorld(t, func(w *world) {
-		c, seen := &collector{env: chores.Machine{}}, NewSeen("")
-		for i := range 2 * fewOrphans {
-			seen.paths = append(seen.paths, fmt.Sprintf("gone/%d", i))
-		}
-		left := w.put("left/0")
-		seen.paths, seen.sizes[left] = append(seen.paths, left), 100
-		if kept := c.withoutDeleted(w.Context(), w.bucket, seen, slices.Clone(seen.paths)); len(kept) != len(seen.paths) {
-			w.Errorf("a quick store was asked again, which left %d orphans", len(kept))
-		}
-		c.deletingSince.Store(new(time.Now().Add(-slowDeletes)))
-		if kept := c.withoutDeleted(w.Context(), w.bucket, seen, seen.paths); !slices.Equal(kept, []string{left}) {
-			w.Errorf("the sweep would delete %v", kept)
-		}
 	})
 }

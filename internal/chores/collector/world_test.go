@@ -49,6 +49,8 @@ type bucket struct {
 	damaged string
 	// The store keeps no checksums.
 	unsummed bool
+	// A request to delete takes this much longer.
+	deleteTime time.Duration
 	// Runs before each request of that kind, without the lock.
 	beforeDelete, afterList, afterVerify func()
 }
@@ -132,6 +134,9 @@ func (b *bucket) List(_ context.Context, prefix, after string) (page []s3store.E
 
 func (b *bucket) Delete(_ context.Context, paths []string) map[string]error {
 	b.hook(&b.beforeDelete)
+	var took time.Duration
+	b.with(func() { took = b.deleteTime })
+	time.Sleep(took)
 	failed := map[string]error{}
 	for _, path := range paths {
 		failed[path] = errDown
