@@ -23,6 +23,7 @@ import (
 	"github.com/quarrystone/tamp/internal/builtin"
 	"github.com/quarrystone/tamp/internal/core/ancestry"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
 	"github.com/quarrystone/tamp/worker"
@@ -134,10 +135,38 @@ func (c Cluster) Rebuild(ctx context.Context, o RebuildOptions) (report []Rebuil
 	for _, job := range jobs {
 		job.deletions, job.spares, job.found, job.standIns = deletions, spares, map[string]*tampv1.File{}, map[string]string{}
 	}
-	if report, err = rebuildAll(ctx, jobs); err != nil || o.DryRun {
+	if report, err = rebuildAll(ctx, jobs); o.DryRun {
+		return report, err
+	}
+	if err = cmp.Or(err, conn.reportLost(ctx, table, jobs, o.Contents)); err != nil {
 		return report, err
 	}
 	return report, keepReplays(ctx, jobs, report, damaged)
+}
+
+// reportLost tells the catalog of the files that are not mended, so that no replay of their rows is called a duplicate.
+// If there are none, it withdraws an earlier report. A reader may not do that, and need not.
+func (conn *connection) reportLost(ctx context.Context, table *tampv1.Table, jobs []*rebuild, readContents bool) error {
+	if conn.Node.GetStoredLevel() < wire.Level6 {
+		return nil
+	}
+	lost := &tampv1.LostFiles{ReadContents: readContents}
+	for _, job := range jobs {
+		if !job.isMended() {
+			lost.Paths = append(lost.Paths, job.Old.Path)
+		}
+	}
+	if len(lost.Paths) > rules.MaxLostFiles {
+		lost.Paths, lost.More = lost.Paths[:rules.MaxLostFiles], true
+	}
+	ctx, cancel := conn.Bound(ctx)
+	defer cancel()
+	_, err := conn.AlterTable(ctx, &tampv1.AlterTableRequest{Table: table.Spec.Name, Id: table.Id, LostFiles: lost})
+	// It is a conflict if the table has been replaced, or if the upgrade has stopped short of this shard.
+	if err != nil && len(lost.Paths) > 0 && !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_CONFLICT) {
+		return fmt.Errorf("cannot tell the cluster which files are lost, so a replay of their rows may be called a duplicate: %w", err)
+	}
+	return nil
 }
 
 // keepReplays pauses a table's deleting if a damaged file is left. The sweep spares the uploads of a replay while a file is missing,

@@ -12,7 +12,6 @@ import (
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/packer"
 	"github.com/quarrystone/tamp/internal/packname"
-	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/tableops"
@@ -104,20 +103,47 @@ func sender(t *testing.T, table string) func() (*tampv1.File, error) {
 	}
 }
 
-// The catalog hears of a lost file only from a recovery.
-func TestKnownBugTheReplayOfAFileThatARebuildFoundLostIsADuplicate(t *testing.T) {
+func TestAReplayTakesThePlaceOfAFileThatARebuildFoundLostOrDamaged(t *testing.T) {
+	for _, damaged := range []bool{false, true} {
+		table := newMergedTable(t, newestWins, 0)
+		send := sender(t, table)
+		file := must(send())
+		data := bytesOf(t, file)
+		if lose(file); damaged {
+			data[3] ^= 1
+			overwrite(t, file.Path, data)
+		}
+		must(startCluster().Rebuild(t.Context(), tableops.RebuildOptions{Table: table, Contents: damaged}))
+		// This one reads no file, so it must not withdraw what the first has found.
+		must(startCluster().Rebuild(t.Context(), tableops.RebuildOptions{Table: table}))
+		if _, err := send(); err != nil {
+			t.Fatalf("the table cannot be read, and the replay hears %v", err)
+		}
+		requireRows(t, table, "a=1")
+		if _, err := send(); !client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_DUPLICATE) {
+			t.Errorf("a replay into the mended table hears %v", err)
+		}
+	}
+}
+
+func TestAReplayIsNoDuplicateWhileTheMergeOfItsRowsIsKnownToBeLost(t *testing.T) {
 	table := newMergedTable(t, newestWins, 0)
 	send := sender(t, table)
-	lose(must(send()))
-	must(startCluster().Rebuild(t.Context(), tableops.RebuildOptions{Table: table}))
-	var wrong error
-	switch _, err := send(); {
-	case client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_DUPLICATE):
-		wrong = fmt.Errorf("the table cannot be read, and the replay hears %w", err)
-	case err != nil && !client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_SEQUENCE_USED):
-		t.Fatal(err)
+	inputs := []*tampv1.File{must(send()), write(t, table, "b=2")}
+	merged := rewriteAll(t, table)[0]
+	data := bytesOf(t, merged)
+	for _, file := range append(inputs, merged) {
+		lose(file)
 	}
-	known.Bug(t, wrong)
+	must(startCluster().Rebuild(t.Context(), tableops.RebuildOptions{Table: table}))
+	if _, err := send(); !client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_SEQUENCE_USED) {
+		t.Errorf("the table cannot be read, and the replay hears %v", err)
+	}
+	overwrite(t, merged.Path, data)
+	must(startCluster().Rebuild(t.Context(), tableops.RebuildOptions{Table: table}))
+	if _, err := send(); !client.IsVerdict(err, tampv1.VerdictKind_VERDICT_KIND_DUPLICATE) {
+		t.Errorf("the file is back, and the replay hears %v", err)
+	}
 }
 
 func TestAReplayOfRemovedRowsIsNoDuplicate(t *testing.T) {
@@ -185,5 +211,16 @@ func TestRemovingALostFileAsksIfItsInputsAreInPacksOrWerePutBack(t *testing.T) {
 		if _, err := startCluster().RemoveFile(t.Context(), tableops.RemoveOptions{Table: table, Path: file.Path}); err == nil || !strings.Contains(err.Error(), "may have been merged from those") {
 			t.Errorf("the removal from %s gives %v", table, err)
 		}
+	}
+}
+
+// A writer may send the report, so it must carry no other change.
+func TestAReportOfLostFilesGoesAlone(t *testing.T) {
+	table, c := newMergedTable(t, newestWins, 0), startCluster().Client
+	request := &tampv1.AlterTableRequest{Table: table, Id: must(c.GetTable(t.Context(), table)).Id, LostFiles: &tampv1.LostFiles{}}
+	must(c.AlterTable(t.Context(), request))
+	request.DeletingPaused = new(false)
+	if _, err := c.AlterTable(t.Context(), request); err == nil || !strings.Contains(err.Error(), "nothing else") {
+		t.Errorf("a report with another change gives %v", err)
 	}
 }

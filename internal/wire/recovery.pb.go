@@ -68,7 +68,7 @@ func (x Takeover_Credentials) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Takeover_Credentials.Descriptor instead.
 func (Takeover_Credentials) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{8, 0}
+	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // What a shard knows of a restore, a takeover or a move that is under way.
@@ -367,6 +367,122 @@ func (x *GivenUpFiles) GetUnreadable() []*Unreadable {
 	return nil
 }
 
+// From level 6: what rebuilds have reported of a shard's tables. See catalog/lostfiles.go.
+type FoundLosses struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By rising id.
+	Tables        []*FoundLoss `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FoundLosses) Reset() {
+	*x = FoundLosses{}
+	mi := &file_internal_wire_recovery_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FoundLosses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FoundLosses) ProtoMessage() {}
+
+func (x *FoundLosses) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_recovery_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FoundLosses.ProtoReflect.Descriptor instead.
+func (*FoundLosses) Descriptor() ([]byte, []int) {
+	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FoundLosses) GetTables() []*FoundLoss {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+type FoundLoss struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
+	// The hashes of the files' paths, rising.
+	Hashes []uint64 `protobuf:"fixed64,2,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
+	// These are as in tamp.v1.LostFiles.
+	More          bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	ReadContents  bool `protobuf:"varint,4,opt,name=read_contents,json=readContents,proto3" json:"read_contents,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FoundLoss) Reset() {
+	*x = FoundLoss{}
+	mi := &file_internal_wire_recovery_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FoundLoss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FoundLoss) ProtoMessage() {}
+
+func (x *FoundLoss) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_recovery_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FoundLoss.ProtoReflect.Descriptor instead.
+func (*FoundLoss) Descriptor() ([]byte, []int) {
+	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FoundLoss) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *FoundLoss) GetHashes() []uint64 {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
+func (x *FoundLoss) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *FoundLoss) GetReadContents() bool {
+	if x != nil {
+		return x.ReadContents
+	}
+	return false
+}
+
 type Unreadable struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Table         uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -377,7 +493,7 @@ type Unreadable struct {
 
 func (x *Unreadable) Reset() {
 	*x = Unreadable{}
-	mi := &file_internal_wire_recovery_proto_msgTypes[3]
+	mi := &file_internal_wire_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +505,7 @@ func (x *Unreadable) String() string {
 func (*Unreadable) ProtoMessage() {}
 
 func (x *Unreadable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_recovery_proto_msgTypes[3]
+	mi := &file_internal_wire_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +518,7 @@ func (x *Unreadable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unreadable.ProtoReflect.Descriptor instead.
 func (*Unreadable) Descriptor() ([]byte, []int) {
-	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Unreadable) GetTable() uint64 {
@@ -436,7 +552,7 @@ type Rewound struct {
 
 func (x *Rewound) Reset() {
 	*x = Rewound{}
-	mi := &file_internal_wire_recovery_proto_msgTypes[4]
+	mi := &file_internal_wire_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -448,7 +564,7 @@ func (x *Rewound) String() string {
 func (*Rewound) ProtoMessage() {}
 
 func (x *Rewound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_recovery_proto_msgTypes[4]
+	mi := &file_internal_wire_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -461,7 +577,7 @@ func (x *Rewound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewound.ProtoReflect.Descriptor instead.
 func (*Rewound) Descriptor() ([]byte, []int) {
-	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Rewound) GetNumber() uint64 {
@@ -503,7 +619,7 @@ type LeftStore struct {
 
 func (x *LeftStore) Reset() {
 	*x = LeftStore{}
-	mi := &file_internal_wire_recovery_proto_msgTypes[5]
+	mi := &file_internal_wire_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +631,7 @@ func (x *LeftStore) String() string {
 func (*LeftStore) ProtoMessage() {}
 
 func (x *LeftStore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_recovery_proto_msgTypes[5]
+	mi := &file_internal_wire_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +644,7 @@ func (x *LeftStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeftStore.ProtoReflect.Descriptor instead.
 func (*LeftStore) Descriptor() ([]byte, []int) {
-	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LeftStore) GetStore() *v1.Store {
@@ -567,7 +683,7 @@ type RecoveryStep struct {
 
 func (x *RecoveryStep) Reset() {
 	*x = RecoveryStep{}
-	mi := &file_internal_wire_recovery_proto_msgTypes[6]
+	mi := &file_internal_wire_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -579,7 +695,7 @@ func (x *RecoveryStep) String() string {
 func (*RecoveryStep) ProtoMessage() {}
 
 func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_recovery_proto_msgTypes[6]
+	mi := &file_internal_wire_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -592,7 +708,7 @@ func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep.ProtoReflect.Descriptor instead.
 func (*RecoveryStep) Descriptor() ([]byte, []int) {
-	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RecoveryStep) GetTenure() uint64 {
@@ -727,7 +843,7 @@ type AdoptedPiece struct {
 
 func (x *AdoptedPiece) Reset() {
 	*x = AdoptedPiece{}
-	mi := &file_internal_wire_recovery_proto_msgTypes[7]
+	mi := &file_internal_wire_recovery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +855,7 @@ func (x *AdoptedPiece) String() string {
 func (*AdoptedPiece) ProtoMessage() {}
 
 func (x *AdoptedPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_recovery_proto_msgTypes[7]
+	mi := &file_internal_wire_recovery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +868,7 @@ func (x *AdoptedPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptedPiece.ProtoReflect.Descriptor instead.
 func (*AdoptedPiece) Descriptor() ([]byte, []int) {
-	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AdoptedPiece) GetIndex() uint32 {
@@ -807,7 +923,7 @@ type Takeover struct {
 
 func (x *Takeover) Reset() {
 	*x = Takeover{}
-	mi := &file_internal_wire_recovery_proto_msgTypes[8]
+	mi := &file_internal_wire_recovery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +935,7 @@ func (x *Takeover) String() string {
 func (*Takeover) ProtoMessage() {}
 
 func (x *Takeover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_recovery_proto_msgTypes[8]
+	mi := &file_internal_wire_recovery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +948,7 @@ func (x *Takeover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
 func (*Takeover) Descriptor() ([]byte, []int) {
-	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_recovery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Takeover) GetPieces() uint32 {
@@ -930,7 +1046,14 @@ const file_internal_wire_recovery_proto_rawDesc = "" +
 	"\x0fchecked_through\x18\x06 \x01(\x04R\x0echeckedThrough\x126\n" +
 	"\n" +
 	"unreadable\x18\x80\x05 \x03(\v2\x15.tamp.wire.UnreadableR\n" +
-	"unreadable\"8\n" +
+	"unreadable\";\n" +
+	"\vFoundLosses\x12,\n" +
+	"\x06tables\x18\x01 \x03(\v2\x14.tamp.wire.FoundLossR\x06tables\"r\n" +
+	"\tFoundLoss\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x16\n" +
+	"\x06hashes\x18\x02 \x03(\x06R\x06hashes\x12\x12\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\x12#\n" +
+	"\rread_contents\x18\x04 \x01(\bR\freadContents\"8\n" +
 	"\n" +
 	"Unreadable\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x14\n" +
@@ -987,43 +1110,46 @@ func file_internal_wire_recovery_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_recovery_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_wire_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_wire_recovery_proto_goTypes = []any{
 	(Takeover_Credentials)(0), // 0: tamp.wire.Takeover.Credentials
 	(*Recovery)(nil),          // 1: tamp.wire.Recovery
 	(*KeptTakeover)(nil),      // 2: tamp.wire.KeptTakeover
 	(*GivenUpFiles)(nil),      // 3: tamp.wire.GivenUpFiles
-	(*Unreadable)(nil),        // 4: tamp.wire.Unreadable
-	(*Rewound)(nil),           // 5: tamp.wire.Rewound
-	(*LeftStore)(nil),         // 6: tamp.wire.LeftStore
-	(*RecoveryStep)(nil),      // 7: tamp.wire.RecoveryStep
-	(*AdoptedPiece)(nil),      // 8: tamp.wire.AdoptedPiece
-	(*Takeover)(nil),          // 9: tamp.wire.Takeover
-	(*v1.ShardTakeover)(nil),  // 10: tamp.v1.ShardTakeover
-	(*v1.Store)(nil),          // 11: tamp.v1.Store
-	(*ClusterRecord)(nil),     // 12: tamp.wire.ClusterRecord
-	(*v1.Settings)(nil),       // 13: tamp.v1.Settings
+	(*FoundLosses)(nil),       // 4: tamp.wire.FoundLosses
+	(*FoundLoss)(nil),         // 5: tamp.wire.FoundLoss
+	(*Unreadable)(nil),        // 6: tamp.wire.Unreadable
+	(*Rewound)(nil),           // 7: tamp.wire.Rewound
+	(*LeftStore)(nil),         // 8: tamp.wire.LeftStore
+	(*RecoveryStep)(nil),      // 9: tamp.wire.RecoveryStep
+	(*AdoptedPiece)(nil),      // 10: tamp.wire.AdoptedPiece
+	(*Takeover)(nil),          // 11: tamp.wire.Takeover
+	(*v1.ShardTakeover)(nil),  // 12: tamp.v1.ShardTakeover
+	(*v1.Store)(nil),          // 13: tamp.v1.Store
+	(*ClusterRecord)(nil),     // 14: tamp.wire.ClusterRecord
+	(*v1.Settings)(nil),       // 15: tamp.v1.Settings
 }
 var file_internal_wire_recovery_proto_depIdxs = []int32{
-	6,  // 0: tamp.wire.Recovery.left:type_name -> tamp.wire.LeftStore
-	5,  // 1: tamp.wire.Recovery.rewound:type_name -> tamp.wire.Rewound
+	8,  // 0: tamp.wire.Recovery.left:type_name -> tamp.wire.LeftStore
+	7,  // 1: tamp.wire.Recovery.rewound:type_name -> tamp.wire.Rewound
 	2,  // 2: tamp.wire.Recovery.last_takeover:type_name -> tamp.wire.KeptTakeover
-	10, // 3: tamp.wire.KeptTakeover.report:type_name -> tamp.v1.ShardTakeover
-	4,  // 4: tamp.wire.GivenUpFiles.unreadable:type_name -> tamp.wire.Unreadable
-	11, // 5: tamp.wire.LeftStore.store:type_name -> tamp.v1.Store
-	8,  // 6: tamp.wire.RecoveryStep.piece:type_name -> tamp.wire.AdoptedPiece
-	9,  // 7: tamp.wire.RecoveryStep.take:type_name -> tamp.wire.Takeover
-	3,  // 8: tamp.wire.RecoveryStep.given_up:type_name -> tamp.wire.GivenUpFiles
-	12, // 9: tamp.wire.Takeover.record:type_name -> tamp.wire.ClusterRecord
-	13, // 10: tamp.wire.Takeover.settings:type_name -> tamp.v1.Settings
-	0,  // 11: tamp.wire.Takeover.credentials:type_name -> tamp.wire.Takeover.Credentials
-	6,  // 12: tamp.wire.Takeover.left:type_name -> tamp.wire.LeftStore
-	2,  // 13: tamp.wire.Takeover.report:type_name -> tamp.wire.KeptTakeover
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	12, // 3: tamp.wire.KeptTakeover.report:type_name -> tamp.v1.ShardTakeover
+	6,  // 4: tamp.wire.GivenUpFiles.unreadable:type_name -> tamp.wire.Unreadable
+	5,  // 5: tamp.wire.FoundLosses.tables:type_name -> tamp.wire.FoundLoss
+	13, // 6: tamp.wire.LeftStore.store:type_name -> tamp.v1.Store
+	10, // 7: tamp.wire.RecoveryStep.piece:type_name -> tamp.wire.AdoptedPiece
+	11, // 8: tamp.wire.RecoveryStep.take:type_name -> tamp.wire.Takeover
+	3,  // 9: tamp.wire.RecoveryStep.given_up:type_name -> tamp.wire.GivenUpFiles
+	14, // 10: tamp.wire.Takeover.record:type_name -> tamp.wire.ClusterRecord
+	15, // 11: tamp.wire.Takeover.settings:type_name -> tamp.v1.Settings
+	0,  // 12: tamp.wire.Takeover.credentials:type_name -> tamp.wire.Takeover.Credentials
+	8,  // 13: tamp.wire.Takeover.left:type_name -> tamp.wire.LeftStore
+	2,  // 14: tamp.wire.Takeover.report:type_name -> tamp.wire.KeptTakeover
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_recovery_proto_init() }
@@ -1032,7 +1158,7 @@ func file_internal_wire_recovery_proto_init() {
 		return
 	}
 	file_internal_wire_record_proto_init()
-	file_internal_wire_recovery_proto_msgTypes[6].OneofWrappers = []any{
+	file_internal_wire_recovery_proto_msgTypes[8].OneofWrappers = []any{
 		(*RecoveryStep_Ask)(nil),
 		(*RecoveryStep_Piece)(nil),
 		(*RecoveryStep_Take)(nil),
@@ -1046,7 +1172,7 @@ func file_internal_wire_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_recovery_proto_rawDesc), len(file_internal_wire_recovery_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -454,6 +454,9 @@ type TableHeader struct {
 	PacksEndedAt uint64 `protobuf:"varint,900,opt,name=packs_ended_at,json=packsEndedAt,proto3" json:"packs_ended_at,omitempty"`
 	// From level 5: see the field of table.State.
 	AddColumnsBefore uint64 `protobuf:"varint,670,opt,name=add_columns_before,json=addColumnsBefore,proto3" json:"add_columns_before,omitempty"`
+	// From level 6: see the fields of table.State.
+	KeptRowsThrough    uint64 `protobuf:"varint,1100,opt,name=kept_rows_through,json=keptRowsThrough,proto3" json:"kept_rows_through,omitempty"`
+	LastRemovedCounter uint64 `protobuf:"varint,1101,opt,name=last_removed_counter,json=lastRemovedCounter,proto3" json:"last_removed_counter,omitempty"`
 	// How many KeptRuns end the table: first those that linger, and then the others.
 	Kept         uint64 `protobuf:"varint,50,opt,name=kept,proto3" json:"kept,omitempty"`
 	KeptRecently uint64 `protobuf:"varint,52,opt,name=kept_recently,json=keptRecently,proto3" json:"kept_recently,omitempty"`
@@ -716,6 +719,20 @@ func (x *TableHeader) GetPacksEndedAt() uint64 {
 func (x *TableHeader) GetAddColumnsBefore() uint64 {
 	if x != nil {
 		return x.AddColumnsBefore
+	}
+	return 0
+}
+
+func (x *TableHeader) GetKeptRowsThrough() uint64 {
+	if x != nil {
+		return x.KeptRowsThrough
+	}
+	return 0
+}
+
+func (x *TableHeader) GetLastRemovedCounter() uint64 {
+	if x != nil {
+		return x.LastRemovedCounter
 	}
 	return 0
 }
@@ -1266,7 +1283,7 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\rretired_files\x18\x02 \x01(\x04R\fretiredFiles\x12%\n" +
 	"\x0eexpired_leases\x18\x03 \x01(\x04R\rexpiredLeases\x12%\n" +
 	"\x0eingested_bytes\x18\x04 \x01(\x04R\ringestedBytes\x12!\n" +
-	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\xbc\x0f\n" +
+	"\fmerged_bytes\x18\x05 \x01(\x04R\vmergedBytes\"\x9c\x10\n" +
 	"\vTableHeader\x12&\n" +
 	"\x0eingested_bytes\x18\x96\x01 \x01(\x04R\ringestedBytes\x12\x1e\n" +
 	"\n" +
@@ -1298,7 +1315,9 @@ const file_internal_wire_snapshot_proto_rawDesc = "" +
 	"\x0fguarded_version\x18\xee\x05 \x01(\x04R\x0eguardedVersion\x12#\n" +
 	"\rread_again_in\x18\x8e\x06 \x01(\aR\vreadAgainIn\x12%\n" +
 	"\x0epacks_ended_at\x18\x84\a \x01(\x04R\fpacksEndedAt\x12-\n" +
-	"\x12add_columns_before\x18\x9e\x05 \x01(\x04R\x10addColumnsBefore\x12\x12\n" +
+	"\x12add_columns_before\x18\x9e\x05 \x01(\x04R\x10addColumnsBefore\x12+\n" +
+	"\x11kept_rows_through\x18\xcc\b \x01(\x04R\x0fkeptRowsThrough\x121\n" +
+	"\x14last_removed_counter\x18\xcd\b \x01(\x04R\x12lastRemovedCounter\x12\x12\n" +
 	"\x04kept\x182 \x01(\x04R\x04kept\x12#\n" +
 	"\rkept_recently\x184 \x01(\x04R\fkeptRecently\x12#\n" +
 	"\rstored_queues\x185 \x01(\fR\fstoredQueues\x120\n" +

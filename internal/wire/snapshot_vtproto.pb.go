@@ -436,6 +436,20 @@ func (m *TableHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastRemovedCounter != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastRemovedCounter))
+		i--
+		dAtA[i] = 0x44
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.KeptRowsThrough != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptRowsThrough))
+		i--
+		dAtA[i] = 0x44
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.PacksEndedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PacksEndedAt))
 		i--
@@ -1633,6 +1647,12 @@ func (m *TableHeader) SizeVT() (n int) {
 	}
 	if m.PacksEndedAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PacksEndedAt))
+	}
+	if m.KeptRowsThrough != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptRowsThrough))
+	}
+	if m.LastRemovedCounter != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastRemovedCounter))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4100,6 +4120,44 @@ func (m *TableHeader) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PacksEndedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptRowsThrough", wireType)
+			}
+			m.KeptRowsThrough = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptRowsThrough |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastRemovedCounter", wireType)
+			}
+			m.LastRemovedCounter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastRemovedCounter |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -750,6 +750,7 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 - [A rebuild put rows with equal keys in another order](a-rebuild-reordered-rows.md)
 - [A rebuild took a damaged ancestor for sound](a-rebuild-took-a-damaged-ancestor-for-sound.md)
 - [A rebuild's advice doubled rows](a-rebuilds-advice-doubled-rows.md)
+- [A replay of rows that were known to be lost was a duplicate](a-replay-of-rows-that-were-known-to-be-lost-was-a-duplicate.md)
 - [A recovery by a move paused nothing](a-recovery-by-a-move-paused-nothing.md)
 - [A recovery's steps deleted later rows](a-recoverys-steps-deleted-later-rows.md)
 - [One pack that could not be deleted stopped a shard's sweep](a-refused-pack-stopped-the-sweep.md)

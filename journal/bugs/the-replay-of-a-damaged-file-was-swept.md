@@ -8,4 +8,4 @@
 
 **Tests.** `TestARebuildKeepsTheSweepFromTheReplayOfADamagedFile`.
 
-**Cost.** An operator must resume deleting afterwards. The catalog does not learn of the damage, so the replay still hears *duplicate*, and one that comes before the first rebuild is still swept.
+**Cost.** An operator must resume deleting afterwards. A replay that comes before the first rebuild is still swept.

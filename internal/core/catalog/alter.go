@@ -22,6 +22,9 @@ func init() {
 		check: rules.CheckAlter, table: (*tampv1.AlterTableRequest).GetTable, needsAs: (*lookahead).needsOfAlter, work: (*lookahead).workOfAlter,
 		applyAs: (*applier).alterTable,
 		level: func(req *tampv1.AlterTableRequest) uint32 {
+			if req.GetLostFiles() != nil {
+				return wire.Level6
+			}
 			if req.GetSafeDefaults() || req.Packs != nil || policyNeedsLevel5(req.GetPolicy()) || req.GetIceberg() != nil && req.Iceberg.BlindAppends != nil ||
 				table.AsksForNoOrder(req.GetFormatOptions()) {
 				return wire.Level5
@@ -51,6 +54,10 @@ func (ap *applier) alterTable(cmd *wire.Command, req *tampv1.AlterTableRequest) 
 	fingerprint := fingerprintOf(req)
 	if req.GetDropFoundNothing() && TableID(req.GetId()) == t.state.TableID {
 		ap.noteDrop(t, req.GetDrop(), table.Mix(fingerprint, t.state.Deletions.GetLastRequest()))
+		return &wire.Outcome{Table: t.Info(), TotalsLag: t.Tidying()}
+	}
+	if req.GetLostFiles() != nil && TableID(req.GetId()) == t.state.TableID && ap.Level() >= wire.Level6 {
+		ap.history.reportLost(t, req.GetLostFiles())
 		return &wire.Outcome{Table: t.Info(), TotalsLag: t.Tidying()}
 	}
 	spec := table.OverlayMessage(t.state.Spec, &tampv1.TableSpec{Policy: req.GetPolicy(), FormatOptions: req.GetFormatOptions(), Schema: req.GetSchema(), SafeDefaults: req.GetSafeDefaults()})

@@ -135,7 +135,7 @@ func TestEveryFieldOfATableIsClassedAsTravellingOrNot(t *testing.T) {
 		derived = "CachedSpec Size Pairs LowestWindow DownsamplingLeft"
 		// These are about one table's own history and files.
 		stays = "Root TableID Version Revision LastPosition OptionsRevision Incarnation Dropped DeletingPaused Exported IngestedBytes MergedBytes WritesSum JobCount QuarantinedCount " +
-			"Builds Garbage Condemned ImportedRuns ImportBegan ImportedUnder Borrowed BorrowingKnown ChangedElsewhere WasHandedOver UnneededLog Kept Marked Emptied ForcedMerges RecentAlters ForgetMs GuardedVersion ReadAgainIn PacksEndedAt AddColumnsBefore"
+			"Builds Garbage Condemned ImportedRuns ImportBegan ImportedUnder Borrowed BorrowingKnown ChangedElsewhere WasHandedOver UnneededLog Kept Marked Emptied ForcedMerges RecentAlters ForgetMs GuardedVersion ReadAgainIn PacksEndedAt AddColumnsBefore KeptRowsThrough LastRemovedCounter"
 	)
 	classed := strings.Fields(travels + " " + cloned + " " + derived + " " + stays)
 	for _, field := range reflect.VisibleFields(reflect.TypeFor[table.State]()) {

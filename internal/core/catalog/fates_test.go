@@ -83,7 +83,7 @@ func TestEachFieldOfATableHasAFateInARewindAndAClone(t *testing.T) {
 	fates{
 		"it is the past's": `Root TableID CachedSpec Spec OptionsRevision LowestWindow Retention Joining DownsamplingLeft Dropped Size Pairs Importing IngestedBytes MergedBytes
 			WritesSum RunList ImportName ImportBegan BorrowingKnown ChangedElsewhere ImportedUnder Producers Marked Emptied Deletions DeletedRows
-			ForcedMerges RecentAlters ForgetMs UnretainedWindowSeconds GuardedVersion AddColumnsBefore ReadAgainIn`,
+			ForcedMerges RecentAlters ForgetMs UnretainedWindowSeconds GuardedVersion AddColumnsBefore ReadAgainIn KeptRowsThrough LastRemovedCounter`,
 		"it is the present's":                     "Garbage Condemned UnneededLog Kept Builds DeletingPaused Exported",
 		"it follows from both":                    "Version Revision LastPosition ImportedRuns Borrowed WasHandedOver MergingPaused PacksEndedAt",
 		"the takeover that follows sets it again": "Incarnation JobCount QuarantinedCount",
@@ -93,7 +93,7 @@ func TestEachFieldOfATableHasAFateInARewindAndAClone(t *testing.T) {
 		"it follows from the runs and producers": `RunList Version LastPosition LowestWindow Size Pairs IngestedBytes WritesSum ImportedRuns Borrowed`,
 		"it starts afresh": `Root TableID Incarnation Revision OptionsRevision DownsamplingLeft Dropped DeletingPaused Exported MergedBytes JobCount QuarantinedCount Builds
 			Garbage Condemned ImportBegan BorrowingKnown WasHandedOver ImportedUnder UnneededLog Kept Marked Emptied ForcedMerges RecentAlters ForgetMs GuardedVersion
-			PacksEndedAt AddColumnsBefore ReadAgainIn`,
+			PacksEndedAt AddColumnsBefore ReadAgainIn KeptRowsThrough LastRemovedCounter`,
 	}.requireFor(t, "a clone", state)
 	fates{
 		"a rewind takes the past's, and a clone copies it": "name format merge_rule policy format_options schema restoring iceberg packs",
@@ -107,7 +107,7 @@ func TestEachFieldOfAnAlterationIsNamedAmongLostChangesOrIsNoChange(t *testing.T
 	alterations := fates{
 		named: `policy merging_paused deleting_paused format_options schema iceberg retention drop remove restored joining downsampling resume_deletions safe_defaults packs`,
 		"it only says which table, or how to judge the request": "table id revision checked_version drop_found_nothing",
-		"no row or setting depends on it":                       "merge",
+		"no row or setting depends on it":                       "merge lost_files",
 		"it is acknowledged only once it is saved":              "exported",
 	}
 	alterations.requireFor(t, "the list of lost changes", protoFields(&tampv1.AlterTableRequest{}))

@@ -49,7 +49,7 @@ func (la *lookahead) readyFor(s *step) bool {
 func (la *lookahead) addsToASlab(s *step) bool {
 	r := &s.result
 	return r.Token.Table != 0 && r.Token.Table == r.Table && r.Rare == nil && runstore.IsOne(r.Runs) &&
-		la.tables.slabPool.Has(s.slab.CellHash()) && !la.leases.verdicts.isCold(r.Token.Counter) && !la.history.mayBeReplayOfLost(r) && la.hasProducerInMemory(r)
+		la.tables.slabPool.Has(s.slab.CellHash()) && !la.leases.verdicts.isCold(r.Token.Counter) && !la.mayBeReplayOfLost(r) && la.hasProducerInMemory(r)
 }
 
 func (la *lookahead) needs(s *step) {

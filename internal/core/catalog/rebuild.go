@@ -120,14 +120,9 @@ func (ap *applier) standIn(t *Table, lost lostFile, f File, from Origin, sameRow
 	ap.history.noteNoLongerListed(t, lost.path)
 }
 
-// mayBeReplayOfLost reports whether a result has a producer, in a shard that lists files which were given up.
-func (hist *shardHistory) mayBeReplayOfLost(req *wire.Result) bool {
-	return req.Producer != "" && len(hist.GivenUpFiles().GetUnreadable()) > 0
-}
-
 // needsOfRebuild reads the cells in which a rebuild or a replay may find a lost file.
 func (la *lookahead) needsOfRebuild(t *Table, req *wire.Result) {
-	if !la.isRebuild(req) && (!la.history.mayBeReplayOfLost(req) || la.history.unreadableIndex(t) < 0 || req.Sequence > t.Sequence(req.Producer)) {
+	if !la.isRebuild(req) && (!la.mayBeReplayOfLost(req) || !la.mayListLost(t) || req.Sequence > t.Sequence(req.Producer)) {
 		return
 	}
 	for run := range runstore.Each(req.Runs) {
@@ -141,12 +136,12 @@ func (la *lookahead) needsOfRebuild(t *Table, req *wire.Result) {
 	}
 }
 
-// replayLost is for a result whose sequence is used. It puts the result's files in the places of given-up files with the
+// replayLost is for a result whose sequence is used. It puts the result's files in the places of lost files with the
 // same rows, and reports whether there were any. The result's other files are not listed, so it must be known that
 // the table has their rows already: the result must be just like the commit that it replays.
 func (ap *applier) replayLost(l *lease, req *wire.Result, from Origin) bool {
 	t := l.table
-	if !ap.history.mayBeReplayOfLost(req) || ap.history.unreadableIndex(t) < 0 || req.Rare.GetColumns() != nil || t.state.NoWrites() != "" || l.checkRefused(req) != nil {
+	if !ap.history.listsLost(t) || req.Rare.GetColumns() != nil || t.state.NoWrites() != "" || l.checkRefused(req) != nil {
 		return false
 	}
 	matches, files := ap.matchGivenUp(t, req, from, func(lost, f *File) bool { return t.differenceFrom(lost, f) == "" })
@@ -199,7 +194,7 @@ func (ap *applier) matchBeforeDrop(t *Table, req *wire.Result, from Origin) []re
 	}
 	var candidates []Origin
 	ap.matchGivenUp(t, req, from, func(lost, f *File) bool {
-		if hasShapeOf(lost, f) && IsGivenUp(ap.history.GivenUpFiles(), t.state.Path(lost.Origin, lost.Name)) && !slices.Contains(candidates, lost.Origin) {
+		if hasShapeOf(lost, f) && ap.history.isLost(t, lost) && !slices.Contains(candidates, lost.Origin) {
 			candidates = append(candidates, lost.Origin)
 		}
 		return false
@@ -229,7 +224,7 @@ func (ap *applier) liveFilesOf(t *Table, req *wire.Result, token Origin) (_ tabl
 	}
 	for run := range runstore.Each(string(packed)) {
 		for f := range run.EachFile() {
-			if IsGivenUp(ap.history.GivenUpFiles(), t.state.Path(f.Origin, f.Name)) {
+			if ap.history.isLost(t, f) {
 				givenUp++
 			}
 		}
@@ -244,7 +239,7 @@ func (ap *applier) givenUpLike(t *Table, cell Cell, from Origin, taken map[strin
 			if f.Origin.Counter >= from.Counter || !isLike(f) {
 				continue
 			}
-			if path := t.state.Path(f.Origin, f.Name); !taken[path] && IsGivenUp(ap.history.GivenUpFiles(), path) {
+			if path := t.state.Path(f.Origin, f.Name); !taken[path] && ap.history.isLost(t, f) {
 				return path
 			}
 		}
@@ -252,10 +247,10 @@ func (ap *applier) givenUpLike(t *Table, cell Cell, from Origin, taken map[strin
 	return ""
 }
 
-// mayHaveLostRowsOf reports whether the rows of a replay may be only in a file that was given up. The replay must then not
+// mayHaveLostRowsOf reports whether the rows of a replay may be only in a file that is known to be lost. The replay must then not
 // be called a duplicate, which would tell its writer that they are saved.
 func (ap *applier) mayHaveLostRowsOf(t *Table, req *wire.Result) bool {
-	if ap.history.unreadableIndex(t) < 0 {
+	if !ap.mayListLost(t) {
 		return false
 	}
 	for run := range runstore.Each(req.Runs) {
@@ -266,7 +261,7 @@ func (ap *applier) mayHaveLostRowsOf(t *Table, req *wire.Result) bool {
 					if f.MinKey > replayed.MaxKey || f.MaxKey < replayed.MinKey {
 						continue
 					}
-					lost := IsGivenUp(ap.history.GivenUpFiles(), t.state.Path(f.Origin, f.Name))
+					lost := ap.mayBeLost(t, live, f)
 					overlapsLost, isThere = overlapsLost || lost, isThere || !lost && t.differenceFrom(f, &replayed) == ""
 				}
 			}
@@ -284,6 +279,7 @@ func (hist *shardHistory) unreadableIndex(t *Table) int {
 
 // noteNoLongerListed follows the replacement or the removal of a live file, so that status need not wait for the next look at the store.
 func (hist *shardHistory) noteNoLongerListed(t *Table, path string) {
+	hist.forgetReported(t, path)
 	i := hist.unreadableIndex(t)
 	if i < 0 || !IsGivenUp(hist.GivenUpFiles(), path) {
 		return

@@ -73,6 +73,9 @@ func CheckAlter(req *tampv1.AlterTableRequest) error {
 	if req.GetDropFoundNothing() && (drop.Drop == nil || req.SizeVT() != drop.SizeVT()) {
 		return errors.New("drop_found_nothing goes with a drop, and no other change")
 	}
+	if err := checkLostFiles(req); err != nil {
+		return err
+	}
 	if r := req.GetRetention(); r.GetSeconds() == 0 && r.GetCutoff() != 0 {
 		return errors.New("the retention has a cutoff and no length")
 	}
@@ -82,6 +85,24 @@ func CheckAlter(req *tampv1.AlterTableRequest) error {
 		atMost("the window's length in seconds", req.GetRetention().GetWindowSeconds(), maxRetentionSeconds),
 		checkText("the path to remove", req.GetRemove().GetPath(), maxPathBytes),
 		CheckJoining(req.GetJoining()), checkCells(req.GetRemove().GetIn()), checkCells(req.GetDrop()), checkCells(req.GetMerge()))
+}
+
+// MaxLostFiles is how many paths one report of lost files may have.
+const MaxLostFiles = 1000
+
+func checkLostFiles(req *tampv1.AlterTableRequest) error {
+	report := &tampv1.AlterTableRequest{Table: req.GetTable(), Id: req.GetId(), LostFiles: req.GetLostFiles()}
+	if report.LostFiles == nil {
+		return nil
+	}
+	if report.Id == 0 || req.SizeVT() != report.SizeVT() {
+		return errors.New("lost_files goes with the table's name and id, and nothing else")
+	}
+	err := atMost("the number of lost files", len(report.LostFiles.Paths), MaxLostFiles)
+	for _, path := range report.LostFiles.Paths {
+		err = cmp.Or(err, checkText("a lost file's path", path, maxPathBytes))
+	}
+	return err
 }
 
 func checkCells(cells *tampv1.Cells) error {

@@ -65,6 +65,10 @@ type State struct {
 	PacksEndedAt uint64
 	// In a published table, files whose tokens have lower counters than this may lack a column. See catalog/addedcolumns.go.
 	AddColumnsBefore uint64
+	// No run above this position has rows of a file that is kept for a backup. See catalog/bridges.go.
+	KeptRowsThrough runstore.Position
+	// The highest counter among the tokens of the files that an operator has removed.
+	LastRemovedCounter uint64
 }
 
 // CachedSpec repeats what every commit needs of a table's spec, which is two pointers away.

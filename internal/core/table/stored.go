@@ -19,7 +19,7 @@ func (t *State) Header() *wire.TableHeader {
 		Collected: t.Garbage.Collected(), Held: t.Garbage.SavedHeld(), Condemned: t.Condemned,
 		ChangedElsewhere: t.ChangedElsewhere, WasHandedOver: t.WasHandedOver, GuardedVersion: uint64(t.GuardedVersion),
 		ImportedRuns: t.ImportedRuns, Importing: t.Importing, ImportName: t.ImportName, Borrowed: t.Borrowed, BorrowingKnown: t.BorrowingKnown, Released: t.UnneededLog.Collected(),
-		ReadAgainIn:   t.ReadAgainIn,
+		ReadAgainIn: t.ReadAgainIn, KeptRowsThrough: uint64(t.KeptRowsThrough), LastRemovedCounter: t.LastRemovedCounter,
 		ImportedUnder: t.ImportedUnder, PacksEndedAt: t.PacksEndedAt, AddColumnsBefore: t.AddColumnsBefore,
 		Kept: t.Kept.Lingering.Len(), KeptRecently: t.Kept.Recent.Len(),
 		Retention: t.Retention, Joining: t.Joining, DownsamplingLeft: t.DownsamplingLeft, Forced: t.ForcedMerges, RecentAlters: t.RecentAlters,
@@ -86,6 +86,7 @@ func (t *State) Load(h *wire.TableHeader, of ShardContext) {
 	t.BorrowingKnown, t.ChangedElsewhere, t.WasHandedOver = h.GetBorrowingKnown(), h.GetChangedElsewhere(), h.GetWasHandedOver()
 	t.ImportBegan, t.UnretainedWindowSeconds = runstore.Position(h.GetImportBegan()), h.GetWindowSeconds()
 	t.GuardedVersion, t.ReadAgainIn = runstore.Version(h.GetGuardedVersion()), h.GetReadAgainIn()
+	t.KeptRowsThrough, t.LastRemovedCounter = runstore.Position(h.GetKeptRowsThrough()), h.GetLastRemovedCounter()
 }
 
 func (t *State) Queues() [4]*queue.Queue {

@@ -28,7 +28,7 @@ func (c *Checker) answersOnlyComparable(l *lease, answered use) bool {
 	t := l.table
 	return !slices.ContainsFunc(l.judgedBy(answered), func(r *result) bool {
 		original := certainOf(t.originalsOf(r))
-		if original == nil || t.mayHaveForgotten(r, answered) || c.mayHaveRemovedFileBetween(original, answered) {
+		if original == nil || t.mayHaveForgotten(r, answered) || c.mayHaveRemovedFileBetween(original, answered) || t.mayHaveBadFileIn(r.cells, answered) {
 			return true
 		}
 		return !r.isSameAs(original.result) && (!r.differsFrom(original.result) || t.mayHaveExpired(r, answered.received))
@@ -40,6 +40,14 @@ func (c *Checker) answersOnlyComparable(l *lease, answered use) bool {
 func (c *Checker) mayHaveRemovedFileBetween(original *lease, answered use) bool {
 	return slices.ContainsFunc(original.table.cuts, func(k *cut) bool {
 		return k.cells == nil && c.possible(k) && k.sent <= answered.received && k.acknowledged.received >= original.result.first.sent
+	})
+}
+
+// mayHaveBadFileIn reports whether a worker had blamed a file of some cells before an answer. A replay's rows may be only in that file.
+func (t *table) mayHaveBadFileIn(cells []*cellKey, answered use) bool {
+	blames := func(u use) bool { return u.badPath != "" && u.sent <= answered.received }
+	return slices.ContainsFunc(cells, func(cell *cellKey) bool {
+		return slices.ContainsFunc(t.attempts[cell], func(l *lease) bool { return slices.ContainsFunc(l.uses, blames) })
 	})
 }
 

@@ -78,7 +78,7 @@ var methodRules = map[string]rule{
 	tampv1.Tamp_Status_FullMethodName:              everyone | inOutage,
 	tampv1.Tamp_Overview_FullMethodName:            readers | inOutage,
 	tampv1.Tamp_CreateTable_FullMethodName:         admins,
-	tampv1.Tamp_AlterTable_FullMethodName:          writers | changes, // The handler lets them only declare columns.
+	tampv1.Tamp_AlterTable_FullMethodName:          writers | changes, // The handler lets them only declare columns and report lost files.
 	tampv1.Tamp_PruneFiles_FullMethodName:          readers,
 	tampv1.Tamp_GetSchema_FullMethodName:           readers,
 	tampv1.Tamp_DeclareSchema_FullMethodName:       readers | changes, // The handler lets them make only a dry run, and only admins drop columns.

@@ -21,6 +21,11 @@ func (s *Service) alteration(ctx context.Context, req *tampv1.AlterTableRequest)
 	if req.Schema != "" {
 		return nil, badRequest(errors.New("a table's schema is set by Tamp; change it with DeclareSchema"))
 	}
+	if req.LostFiles != nil {
+		// A writer may rebuild, so it may say what it could not. The check of the command allows no other change beside that.
+		_, err := s.route(cmd)
+		return cmd, err
+	}
 	caller := access.CallerOf(ctx)
 	denial := caller.RefusalUnlessAdmin()
 	declaration := &tampv1.AlterTableRequest{Table: req.Table, Id: req.Id, Revision: req.Revision, FormatOptions: req.FormatOptions}

@@ -247,9 +247,11 @@ type PastMerge struct {
 	// The merge may have had more inputs than are listed. A record from before level 6 does not say how many there were.
 	MayLackInputs bool `protobuf:"varint,700,opt,name=may_lack_inputs,json=mayLackInputs,proto3" json:"may_lack_inputs,omitempty"`
 	// If the merge had several outputs: those that Tamp still names, in no order.
-	Outputs       []*PastOutput `protobuf:"bytes,701,rep,name=outputs,proto3" json:"outputs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Outputs []*PastOutput `protobuf:"bytes,701,rep,name=outputs,proto3" json:"outputs,omitempty"`
+	// An operator has removed a file of the table that this merge or a later one wrote, so some of its rows may have been removed.
+	RowsMayBeRemoved bool `protobuf:"varint,1100,opt,name=rows_may_be_removed,json=rowsMayBeRemoved,proto3" json:"rows_may_be_removed,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PastMerge) Reset() {
@@ -364,6 +366,13 @@ func (x *PastMerge) GetOutputs() []*PastOutput {
 		return x.Outputs
 	}
 	return nil
+}
+
+func (x *PastMerge) GetRowsMayBeRemoved() bool {
+	if x != nil {
+		return x.RowsMayBeRemoved
+	}
+	return false
 }
 
 // One of a merge's outputs.
@@ -740,6 +749,71 @@ func (x *UnreadableTable) GetMissingFiles() uint64 {
 	return 0
 }
 
+// The live files that a rebuild has found missing or damaged, and could not mend. They replace those of the table's last such report.
+// A replay that may have their rows is then no duplicate. If it has just the rows of one, it takes that file's place.
+type LostFiles struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 1,000.
+	Paths []string `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`
+	// There are others, so any of the table's files may be lost.
+	More bool `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	// The files were read. A report without this only adds to one that had it, since it cannot have seen all damage.
+	ReadContents  bool `protobuf:"varint,3,opt,name=read_contents,json=readContents,proto3" json:"read_contents,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostFiles) Reset() {
+	*x = LostFiles{}
+	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostFiles) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostFiles) ProtoMessage() {}
+
+func (x *LostFiles) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_tamp_v1_rebuild_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostFiles.ProtoReflect.Descriptor instead.
+func (*LostFiles) Descriptor() ([]byte, []int) {
+	return file_proto_tamp_v1_rebuild_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *LostFiles) GetPaths() []string {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+func (x *LostFiles) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *LostFiles) GetReadContents() bool {
+	if x != nil {
+		return x.ReadContents
+	}
+	return false
+}
+
 var File_proto_tamp_v1_rebuild_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_rebuild_proto_rawDesc = "" +
@@ -754,7 +828,7 @@ const file_proto_tamp_v1_rebuild_proto_rawDesc = "" +
 	"\x06merges\x18\x01 \x03(\v2\x12.tamp.v1.PastMergeR\x06merges\x12\x1c\n" +
 	"\ttruncated\x18\x02 \x01(\bR\ttruncated\x12-\n" +
 	"\aingests\x18\x03 \x03(\v2\x13.tamp.v1.PastIngestR\aingests\x122\n" +
-	"\tstretches\x18\x9e\x05 \x03(\v2\x13.tamp.v1.PastIngestR\tstretches\"\xc8\x03\n" +
+	"\tstretches\x18\x9e\x05 \x03(\v2\x13.tamp.v1.PastIngestR\tstretches\"\xf8\x03\n" +
 	"\tPastMerge\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
 	"\x06inputs\x18\x02 \x03(\tR\x06inputs\x126\n" +
@@ -769,7 +843,8 @@ const file_proto_tamp_v1_rebuild_proto_rawDesc = "" +
 	"\aingests\x18\n" +
 	" \x03(\v2\x13.tamp.v1.PastIngestR\aingests\x12'\n" +
 	"\x0fmay_lack_inputs\x18\xbc\x05 \x01(\bR\rmayLackInputs\x12.\n" +
-	"\aoutputs\x18\xbd\x05 \x03(\v2\x13.tamp.v1.PastOutputR\aoutputs\"8\n" +
+	"\aoutputs\x18\xbd\x05 \x03(\v2\x13.tamp.v1.PastOutputR\aoutputs\x12.\n" +
+	"\x13rows_may_be_removed\x18\xcc\b \x01(\bR\x10rowsMayBeRemoved\"8\n" +
 	"\n" +
 	"PastOutput\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\tR\x05paths\x12\x14\n" +
@@ -798,7 +873,11 @@ const file_proto_tamp_v1_rebuild_proto_rawDesc = "" +
 	"\x05_from\"J\n" +
 	"\x0fUnreadableTable\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
-	"\rmissing_files\x18\x02 \x01(\x04R\fmissingFiles*J\n" +
+	"\rmissing_files\x18\x02 \x01(\x04R\fmissingFiles\"Z\n" +
+	"\tLostFiles\x12\x14\n" +
+	"\x05paths\x18\x01 \x03(\tR\x05paths\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\x12#\n" +
+	"\rread_contents\x18\x03 \x01(\bR\freadContents*J\n" +
 	"\aRebuild\x12\x17\n" +
 	"\x13REBUILD_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rREBUILD_EXACT\x10\x01\x12\x13\n" +
@@ -817,7 +896,7 @@ func file_proto_tamp_v1_rebuild_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_tamp_v1_rebuild_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_proto_tamp_v1_rebuild_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_proto_tamp_v1_rebuild_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_proto_tamp_v1_rebuild_proto_goTypes = []any{
 	(Rebuild)(0),             // 0: tamp.v1.Rebuild
 	(*TraceFileRequest)(nil), // 1: tamp.v1.TraceFileRequest
@@ -829,7 +908,8 @@ var file_proto_tamp_v1_rebuild_proto_goTypes = []any{
 	(*InputOrder)(nil),       // 7: tamp.v1.InputOrder
 	(*PastIngest)(nil),       // 8: tamp.v1.PastIngest
 	(*UnreadableTable)(nil),  // 9: tamp.v1.UnreadableTable
-	(*Downsampling)(nil),     // 10: tamp.v1.Downsampling
+	(*LostFiles)(nil),        // 10: tamp.v1.LostFiles
+	(*Downsampling)(nil),     // 11: tamp.v1.Downsampling
 }
 var file_proto_tamp_v1_rebuild_proto_depIdxs = []int32{
 	3,  // 0: tamp.v1.FileTrace.merges:type_name -> tamp.v1.PastMerge
@@ -839,7 +919,7 @@ var file_proto_tamp_v1_rebuild_proto_depIdxs = []int32{
 	5,  // 4: tamp.v1.PastMerge.making:type_name -> tamp.v1.Making
 	8,  // 5: tamp.v1.PastMerge.ingests:type_name -> tamp.v1.PastIngest
 	4,  // 6: tamp.v1.PastMerge.outputs:type_name -> tamp.v1.PastOutput
-	10, // 7: tamp.v1.Making.fold:type_name -> tamp.v1.Downsampling
+	11, // 7: tamp.v1.Making.fold:type_name -> tamp.v1.Downsampling
 	6,  // 8: tamp.v1.Making.deletions:type_name -> tamp.v1.PastDeletion
 	9,  // [9:9] is the sub-list for method output_type
 	9,  // [9:9] is the sub-list for method input_type
@@ -861,7 +941,7 @@ func file_proto_tamp_v1_rebuild_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_tamp_v1_rebuild_proto_rawDesc), len(file_proto_tamp_v1_rebuild_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

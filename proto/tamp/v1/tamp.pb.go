@@ -1577,7 +1577,9 @@ type AlterTableRequest struct {
 	// Gives the table TableSpec.safe_defaults. That cannot be undone.
 	SafeDefaults bool `protobuf:"varint,720,opt,name=safe_defaults,json=safeDefaults,proto3" json:"safe_defaults,omitempty"`
 	// Turns packs on, or begins to end them.
-	Packs         *bool `protobuf:"varint,900,opt,name=packs,proto3,oneof" json:"packs,omitempty"`
+	Packs *bool `protobuf:"varint,900,opt,name=packs,proto3,oneof" json:"packs,omitempty"`
+	// With the table's id, and nothing else. The revision neither counts nor rises. A writer may send it. It needs level 6.
+	LostFiles     *LostFiles `protobuf:"bytes,1100,opt,name=lost_files,json=lostFiles,proto3" json:"lost_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1764,6 +1766,13 @@ func (x *AlterTableRequest) GetPacks() bool {
 		return *x.Packs
 	}
 	return false
+}
+
+func (x *AlterTableRequest) GetLostFiles() *LostFiles {
+	if x != nil {
+		return x.LostFiles
+	}
+	return nil
 }
 
 // Takes one live file, and so its rows, out of a table.
@@ -3096,7 +3105,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"dropped_id\x18\x02 \x01(\x04H\x00R\tdroppedId\x88\x01\x01\x12\x1f\n" +
 	"\vimport_name\x18\x03 \x01(\tR\n" +
 	"importNameB\r\n" +
-	"\v_dropped_id\"\xbe\a\n" +
+	"\v_dropped_id\"\xf2\a\n" +
 	"\x11AlterTableRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12'\n" +
 	"\x06policy\x18\x02 \x01(\v2\x0f.tamp.v1.PolicyR\x06policy\x12*\n" +
@@ -3120,7 +3129,9 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\fdownsampling\x18\x90\x03 \x01(\v2\x15.tamp.v1.DownsamplingR\fdownsampling\x12*\n" +
 	"\x10resume_deletions\x18\xde\x02 \x01(\bR\x0fresumeDeletions\x12$\n" +
 	"\rsafe_defaults\x18\xd0\x05 \x01(\bR\fsafeDefaults\x12\x1a\n" +
-	"\x05packs\x18\x84\a \x01(\bH\x04R\x05packs\x88\x01\x01B\x11\n" +
+	"\x05packs\x18\x84\a \x01(\bH\x04R\x05packs\x88\x01\x01\x122\n" +
+	"\n" +
+	"lost_files\x18\xcc\b \x01(\v2\x12.tamp.v1.LostFilesR\tlostFilesB\x11\n" +
 	"\x0f_merging_pausedB\x12\n" +
 	"\x10_deleting_pausedB\x12\n" +
 	"\x10_checked_versionB\v\n" +
@@ -3357,68 +3368,69 @@ var file_proto_tamp_v1_tamp_proto_goTypes = []any{
 	(*Cells)(nil),                   // 59: tamp.v1.Cells
 	(*Joining)(nil),                 // 60: tamp.v1.Joining
 	(*Downsampling)(nil),            // 61: tamp.v1.Downsampling
-	(*Job)(nil),                     // 62: tamp.v1.Job
-	(*Genesis)(nil),                 // 63: tamp.v1.Genesis
-	(*Settings)(nil),                // 64: tamp.v1.Settings
-	(*AcceptedPlan)(nil),            // 65: tamp.v1.AcceptedPlan
-	(*ClaimKeyRequest)(nil),         // 66: tamp.v1.ClaimKeyRequest
-	(*CheckOutputsRequest)(nil),     // 67: tamp.v1.CheckOutputsRequest
-	(*BeginEditionRequest)(nil),     // 68: tamp.v1.BeginEditionRequest
-	(*ListOffsetsRequest)(nil),      // 69: tamp.v1.ListOffsetsRequest
-	(*TrustOffsetsRequest)(nil),     // 70: tamp.v1.TrustOffsetsRequest
-	(*GetSchemaRequest)(nil),        // 71: tamp.v1.GetSchemaRequest
-	(*PruneFilesRequest)(nil),       // 72: tamp.v1.PruneFilesRequest
-	(*DeclareSchemaRequest)(nil),    // 73: tamp.v1.DeclareSchemaRequest
-	(*DeleteRowsRequest)(nil),       // 74: tamp.v1.DeleteRowsRequest
-	(*ListDeletionsRequest)(nil),    // 75: tamp.v1.ListDeletionsRequest
-	(*CancelDeletionRequest)(nil),   // 76: tamp.v1.CancelDeletionRequest
-	(*TraceFileRequest)(nil),        // 77: tamp.v1.TraceFileRequest
-	(*ImportRequest)(nil),           // 78: tamp.v1.ImportRequest
-	(*ListUnneededRequest)(nil),     // 79: tamp.v1.ListUnneededRequest
-	(*ReleaseUnneededRequest)(nil),  // 80: tamp.v1.ReleaseUnneededRequest
-	(*SubmitJobRequest)(nil),        // 81: tamp.v1.SubmitJobRequest
-	(*CreateCredentialRequest)(nil), // 82: tamp.v1.CreateCredentialRequest
-	(*RevokeCredentialRequest)(nil), // 83: tamp.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),  // 84: tamp.v1.ListCredentialsRequest
-	(*CreateBackupRequest)(nil),     // 85: tamp.v1.CreateBackupRequest
-	(*ListHeldBackupsRequest)(nil),  // 86: tamp.v1.ListHeldBackupsRequest
-	(*KeepBackupRequest)(nil),       // 87: tamp.v1.KeepBackupRequest
-	(*DeleteBackupRequest)(nil),     // 88: tamp.v1.DeleteBackupRequest
-	(*TakeoverRequest)(nil),         // 89: tamp.v1.TakeoverRequest
-	(*CheckRestoreRequest)(nil),     // 90: tamp.v1.CheckRestoreRequest
-	(*CheckCloneRequest)(nil),       // 91: tamp.v1.CheckCloneRequest
-	(*SalvageRequest)(nil),          // 92: tamp.v1.SalvageRequest
-	(*EarlierUploadsRequest)(nil),   // 93: tamp.v1.EarlierUploadsRequest
-	(*CheckStoreRequest)(nil),       // 94: tamp.v1.CheckStoreRequest
-	(*AddNodesRequest)(nil),         // 95: tamp.v1.AddNodesRequest
-	(*RemoveNodesRequest)(nil),      // 96: tamp.v1.RemoveNodesRequest
-	(*ListAddressesRequest)(nil),    // 97: tamp.v1.ListAddressesRequest
-	(*CheckOutputsResponse)(nil),    // 98: tamp.v1.CheckOutputsResponse
-	(*Edition)(nil),                 // 99: tamp.v1.Edition
-	(*ListOffsetsResponse)(nil),     // 100: tamp.v1.ListOffsetsResponse
-	(*TrustOffsetsResponse)(nil),    // 101: tamp.v1.TrustOffsetsResponse
-	(*TableSchema)(nil),             // 102: tamp.v1.TableSchema
-	(*PruneFilesResponse)(nil),      // 103: tamp.v1.PruneFilesResponse
-	(*Deletion)(nil),                // 104: tamp.v1.Deletion
-	(*DeletionList)(nil),            // 105: tamp.v1.DeletionList
-	(*FileTrace)(nil),               // 106: tamp.v1.FileTrace
-	(*ImportResponse)(nil),          // 107: tamp.v1.ImportResponse
-	(*Unneeded)(nil),                // 108: tamp.v1.Unneeded
-	(*SubmitJobResponse)(nil),       // 109: tamp.v1.SubmitJobResponse
-	(*Credential)(nil),              // 110: tamp.v1.Credential
-	(*CredentialList)(nil),          // 111: tamp.v1.CredentialList
-	(*Backup)(nil),                  // 112: tamp.v1.Backup
-	(*HeldBackups)(nil),             // 113: tamp.v1.HeldBackups
-	(*NodeStatus)(nil),              // 114: tamp.v1.NodeStatus
-	(*TakeoverReport)(nil),          // 115: tamp.v1.TakeoverReport
-	(*RestorePlan)(nil),             // 116: tamp.v1.RestorePlan
-	(*ClonePlan)(nil),               // 117: tamp.v1.ClonePlan
-	(*SalvageReport)(nil),           // 118: tamp.v1.SalvageReport
-	(*EarlierUploads)(nil),          // 119: tamp.v1.EarlierUploads
-	(*StoreCheck)(nil),              // 120: tamp.v1.StoreCheck
-	(*Placement)(nil),               // 121: tamp.v1.Placement
-	(*AddressList)(nil),             // 122: tamp.v1.AddressList
-	(*ClusterStatus)(nil),           // 123: tamp.v1.ClusterStatus
+	(*LostFiles)(nil),               // 62: tamp.v1.LostFiles
+	(*Job)(nil),                     // 63: tamp.v1.Job
+	(*Genesis)(nil),                 // 64: tamp.v1.Genesis
+	(*Settings)(nil),                // 65: tamp.v1.Settings
+	(*AcceptedPlan)(nil),            // 66: tamp.v1.AcceptedPlan
+	(*ClaimKeyRequest)(nil),         // 67: tamp.v1.ClaimKeyRequest
+	(*CheckOutputsRequest)(nil),     // 68: tamp.v1.CheckOutputsRequest
+	(*BeginEditionRequest)(nil),     // 69: tamp.v1.BeginEditionRequest
+	(*ListOffsetsRequest)(nil),      // 70: tamp.v1.ListOffsetsRequest
+	(*TrustOffsetsRequest)(nil),     // 71: tamp.v1.TrustOffsetsRequest
+	(*GetSchemaRequest)(nil),        // 72: tamp.v1.GetSchemaRequest
+	(*PruneFilesRequest)(nil),       // 73: tamp.v1.PruneFilesRequest
+	(*DeclareSchemaRequest)(nil),    // 74: tamp.v1.DeclareSchemaRequest
+	(*DeleteRowsRequest)(nil),       // 75: tamp.v1.DeleteRowsRequest
+	(*ListDeletionsRequest)(nil),    // 76: tamp.v1.ListDeletionsRequest
+	(*CancelDeletionRequest)(nil),   // 77: tamp.v1.CancelDeletionRequest
+	(*TraceFileRequest)(nil),        // 78: tamp.v1.TraceFileRequest
+	(*ImportRequest)(nil),           // 79: tamp.v1.ImportRequest
+	(*ListUnneededRequest)(nil),     // 80: tamp.v1.ListUnneededRequest
+	(*ReleaseUnneededRequest)(nil),  // 81: tamp.v1.ReleaseUnneededRequest
+	(*SubmitJobRequest)(nil),        // 82: tamp.v1.SubmitJobRequest
+	(*CreateCredentialRequest)(nil), // 83: tamp.v1.CreateCredentialRequest
+	(*RevokeCredentialRequest)(nil), // 84: tamp.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),  // 85: tamp.v1.ListCredentialsRequest
+	(*CreateBackupRequest)(nil),     // 86: tamp.v1.CreateBackupRequest
+	(*ListHeldBackupsRequest)(nil),  // 87: tamp.v1.ListHeldBackupsRequest
+	(*KeepBackupRequest)(nil),       // 88: tamp.v1.KeepBackupRequest
+	(*DeleteBackupRequest)(nil),     // 89: tamp.v1.DeleteBackupRequest
+	(*TakeoverRequest)(nil),         // 90: tamp.v1.TakeoverRequest
+	(*CheckRestoreRequest)(nil),     // 91: tamp.v1.CheckRestoreRequest
+	(*CheckCloneRequest)(nil),       // 92: tamp.v1.CheckCloneRequest
+	(*SalvageRequest)(nil),          // 93: tamp.v1.SalvageRequest
+	(*EarlierUploadsRequest)(nil),   // 94: tamp.v1.EarlierUploadsRequest
+	(*CheckStoreRequest)(nil),       // 95: tamp.v1.CheckStoreRequest
+	(*AddNodesRequest)(nil),         // 96: tamp.v1.AddNodesRequest
+	(*RemoveNodesRequest)(nil),      // 97: tamp.v1.RemoveNodesRequest
+	(*ListAddressesRequest)(nil),    // 98: tamp.v1.ListAddressesRequest
+	(*CheckOutputsResponse)(nil),    // 99: tamp.v1.CheckOutputsResponse
+	(*Edition)(nil),                 // 100: tamp.v1.Edition
+	(*ListOffsetsResponse)(nil),     // 101: tamp.v1.ListOffsetsResponse
+	(*TrustOffsetsResponse)(nil),    // 102: tamp.v1.TrustOffsetsResponse
+	(*TableSchema)(nil),             // 103: tamp.v1.TableSchema
+	(*PruneFilesResponse)(nil),      // 104: tamp.v1.PruneFilesResponse
+	(*Deletion)(nil),                // 105: tamp.v1.Deletion
+	(*DeletionList)(nil),            // 106: tamp.v1.DeletionList
+	(*FileTrace)(nil),               // 107: tamp.v1.FileTrace
+	(*ImportResponse)(nil),          // 108: tamp.v1.ImportResponse
+	(*Unneeded)(nil),                // 109: tamp.v1.Unneeded
+	(*SubmitJobResponse)(nil),       // 110: tamp.v1.SubmitJobResponse
+	(*Credential)(nil),              // 111: tamp.v1.Credential
+	(*CredentialList)(nil),          // 112: tamp.v1.CredentialList
+	(*Backup)(nil),                  // 113: tamp.v1.Backup
+	(*HeldBackups)(nil),             // 114: tamp.v1.HeldBackups
+	(*NodeStatus)(nil),              // 115: tamp.v1.NodeStatus
+	(*TakeoverReport)(nil),          // 116: tamp.v1.TakeoverReport
+	(*RestorePlan)(nil),             // 117: tamp.v1.RestorePlan
+	(*ClonePlan)(nil),               // 118: tamp.v1.ClonePlan
+	(*SalvageReport)(nil),           // 119: tamp.v1.SalvageReport
+	(*EarlierUploads)(nil),          // 120: tamp.v1.EarlierUploads
+	(*StoreCheck)(nil),              // 121: tamp.v1.StoreCheck
+	(*Placement)(nil),               // 122: tamp.v1.Placement
+	(*AddressList)(nil),             // 123: tamp.v1.AddressList
+	(*ClusterStatus)(nil),           // 124: tamp.v1.ClusterStatus
 }
 var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	3,   // 0: tamp.v1.SessionRequest.calls:type_name -> tamp.v1.Call
@@ -3458,135 +3470,136 @@ var file_proto_tamp_v1_tamp_proto_depIdxs = []int32{
 	59,  // 34: tamp.v1.AlterTableRequest.merge:type_name -> tamp.v1.Cells
 	60,  // 35: tamp.v1.AlterTableRequest.joining:type_name -> tamp.v1.Joining
 	61,  // 36: tamp.v1.AlterTableRequest.downsampling:type_name -> tamp.v1.Downsampling
-	59,  // 37: tamp.v1.FileRemoval.in:type_name -> tamp.v1.Cells
-	49,  // 38: tamp.v1.ListTablesResponse.tables:type_name -> tamp.v1.Table
-	62,  // 39: tamp.v1.JobStatus.job:type_name -> tamp.v1.Job
-	0,   // 40: tamp.v1.JobStatus.state:type_name -> tamp.v1.JobState
-	23,  // 41: tamp.v1.ListJobsResponse.jobs:type_name -> tamp.v1.JobStatus
-	63,  // 42: tamp.v1.InitRequest.genesis:type_name -> tamp.v1.Genesis
-	64,  // 43: tamp.v1.ConfigureRequest.settings:type_name -> tamp.v1.Settings
-	65,  // 44: tamp.v1.OverrideRequest.accepted:type_name -> tamp.v1.AcceptedPlan
-	1,   // 45: tamp.v1.Tamp.Session:input_type -> tamp.v1.SessionRequest
-	37,  // 46: tamp.v1.Tamp.BeginIngest:input_type -> tamp.v1.BeginIngestRequest
-	38,  // 47: tamp.v1.Tamp.Pin:input_type -> tamp.v1.PinRequest
-	39,  // 48: tamp.v1.Tamp.Poll:input_type -> tamp.v1.PollRequest
-	40,  // 49: tamp.v1.Tamp.Renew:input_type -> tamp.v1.RenewRequest
-	41,  // 50: tamp.v1.Tamp.Commit:input_type -> tamp.v1.CommitRequest
-	66,  // 51: tamp.v1.Tamp.ClaimKey:input_type -> tamp.v1.ClaimKeyRequest
-	42,  // 52: tamp.v1.Tamp.Release:input_type -> tamp.v1.ReleaseRequest
-	5,   // 53: tamp.v1.Tamp.Batch:input_type -> tamp.v1.BatchRequest
-	67,  // 54: tamp.v1.Tamp.CheckOutputs:input_type -> tamp.v1.CheckOutputsRequest
-	7,   // 55: tamp.v1.Tamp.ListFiles:input_type -> tamp.v1.ListFilesRequest
-	7,   // 56: tamp.v1.Tamp.ListMany:input_type -> tamp.v1.ListFilesRequest
-	9,   // 57: tamp.v1.Tamp.FollowTables:input_type -> tamp.v1.FollowTablesRequest
-	68,  // 58: tamp.v1.Tamp.BeginEdition:input_type -> tamp.v1.BeginEditionRequest
-	14,  // 59: tamp.v1.Tamp.GetTable:input_type -> tamp.v1.GetTableRequest
-	69,  // 60: tamp.v1.Tamp.ListOffsets:input_type -> tamp.v1.ListOffsetsRequest
-	70,  // 61: tamp.v1.Tamp.TrustOffsets:input_type -> tamp.v1.TrustOffsetsRequest
-	16,  // 62: tamp.v1.Tamp.CreateTable:input_type -> tamp.v1.CreateTableRequest
-	17,  // 63: tamp.v1.Tamp.AlterTable:input_type -> tamp.v1.AlterTableRequest
-	71,  // 64: tamp.v1.Tamp.GetSchema:input_type -> tamp.v1.GetSchemaRequest
-	72,  // 65: tamp.v1.Tamp.PruneFiles:input_type -> tamp.v1.PruneFilesRequest
-	73,  // 66: tamp.v1.Tamp.DeclareSchema:input_type -> tamp.v1.DeclareSchemaRequest
-	74,  // 67: tamp.v1.Tamp.DeleteRows:input_type -> tamp.v1.DeleteRowsRequest
-	75,  // 68: tamp.v1.Tamp.ListDeletions:input_type -> tamp.v1.ListDeletionsRequest
-	76,  // 69: tamp.v1.Tamp.CancelDeletion:input_type -> tamp.v1.CancelDeletionRequest
-	19,  // 70: tamp.v1.Tamp.DropTable:input_type -> tamp.v1.DropTableRequest
-	20,  // 71: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
-	22,  // 72: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
-	25,  // 73: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
-	28,  // 74: tamp.v1.Tamp.FindUnknown:input_type -> tamp.v1.FindUnknownRequest
-	77,  // 75: tamp.v1.Tamp.TraceFile:input_type -> tamp.v1.TraceFileRequest
-	26,  // 76: tamp.v1.Tamp.FindObject:input_type -> tamp.v1.FindObjectRequest
-	78,  // 77: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
-	79,  // 78: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
-	80,  // 79: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
-	81,  // 80: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
-	82,  // 81: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
-	83,  // 82: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
-	84,  // 83: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
-	85,  // 84: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
-	86,  // 85: tamp.v1.Tamp.ListHeldBackups:input_type -> tamp.v1.ListHeldBackupsRequest
-	87,  // 86: tamp.v1.Tamp.KeepBackup:input_type -> tamp.v1.KeepBackupRequest
-	88,  // 87: tamp.v1.Tamp.DeleteBackup:input_type -> tamp.v1.DeleteBackupRequest
-	30,  // 88: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
-	33,  // 89: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
-	31,  // 90: tamp.v1.Tamp.FinishUpgrade:input_type -> tamp.v1.FinishUpgradeRequest
-	34,  // 91: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
-	89,  // 92: tamp.v1.Tamp.Takeover:input_type -> tamp.v1.TakeoverRequest
-	90,  // 93: tamp.v1.Tamp.CheckRestore:input_type -> tamp.v1.CheckRestoreRequest
-	91,  // 94: tamp.v1.Tamp.CheckClone:input_type -> tamp.v1.CheckCloneRequest
-	92,  // 95: tamp.v1.Tamp.Salvage:input_type -> tamp.v1.SalvageRequest
-	93,  // 96: tamp.v1.Tamp.CountEarlierUploads:input_type -> tamp.v1.EarlierUploadsRequest
-	94,  // 97: tamp.v1.Tamp.CheckStore:input_type -> tamp.v1.CheckStoreRequest
-	95,  // 98: tamp.v1.Tamp.AddNodes:input_type -> tamp.v1.AddNodesRequest
-	96,  // 99: tamp.v1.Tamp.RemoveNodes:input_type -> tamp.v1.RemoveNodesRequest
-	97,  // 100: tamp.v1.Tamp.ListAddresses:input_type -> tamp.v1.ListAddressesRequest
-	35,  // 101: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
-	36,  // 102: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
-	2,   // 103: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
-	45,  // 104: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
-	45,  // 105: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
-	45,  // 106: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
-	46,  // 107: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
-	46,  // 108: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
-	46,  // 109: tamp.v1.Tamp.ClaimKey:output_type -> tamp.v1.Verdict
-	46,  // 110: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
-	6,   // 111: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
-	98,  // 112: tamp.v1.Tamp.CheckOutputs:output_type -> tamp.v1.CheckOutputsResponse
-	8,   // 113: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
-	8,   // 114: tamp.v1.Tamp.ListMany:output_type -> tamp.v1.Listing
-	10,  // 115: tamp.v1.Tamp.FollowTables:output_type -> tamp.v1.FollowTablesResponse
-	99,  // 116: tamp.v1.Tamp.BeginEdition:output_type -> tamp.v1.Edition
-	15,  // 117: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
-	100, // 118: tamp.v1.Tamp.ListOffsets:output_type -> tamp.v1.ListOffsetsResponse
-	101, // 119: tamp.v1.Tamp.TrustOffsets:output_type -> tamp.v1.TrustOffsetsResponse
-	49,  // 120: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
-	49,  // 121: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
-	102, // 122: tamp.v1.Tamp.GetSchema:output_type -> tamp.v1.TableSchema
-	103, // 123: tamp.v1.Tamp.PruneFiles:output_type -> tamp.v1.PruneFilesResponse
-	102, // 124: tamp.v1.Tamp.DeclareSchema:output_type -> tamp.v1.TableSchema
-	104, // 125: tamp.v1.Tamp.DeleteRows:output_type -> tamp.v1.Deletion
-	105, // 126: tamp.v1.Tamp.ListDeletions:output_type -> tamp.v1.DeletionList
-	104, // 127: tamp.v1.Tamp.CancelDeletion:output_type -> tamp.v1.Deletion
-	49,  // 128: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
-	21,  // 129: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
-	24,  // 130: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
-	49,  // 131: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
-	29,  // 132: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
-	106, // 133: tamp.v1.Tamp.TraceFile:output_type -> tamp.v1.FileTrace
-	27,  // 134: tamp.v1.Tamp.FindObject:output_type -> tamp.v1.FindObjectResponse
-	107, // 135: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
-	108, // 136: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
-	49,  // 137: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
-	109, // 138: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
-	110, // 139: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
-	110, // 140: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
-	111, // 141: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
-	112, // 142: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
-	113, // 143: tamp.v1.Tamp.ListHeldBackups:output_type -> tamp.v1.HeldBackups
-	112, // 144: tamp.v1.Tamp.KeepBackup:output_type -> tamp.v1.Backup
-	112, // 145: tamp.v1.Tamp.DeleteBackup:output_type -> tamp.v1.Backup
-	114, // 146: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
-	64,  // 147: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
-	32,  // 148: tamp.v1.Tamp.FinishUpgrade:output_type -> tamp.v1.FinishUpgradeResponse
-	114, // 149: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
-	115, // 150: tamp.v1.Tamp.Takeover:output_type -> tamp.v1.TakeoverReport
-	116, // 151: tamp.v1.Tamp.CheckRestore:output_type -> tamp.v1.RestorePlan
-	117, // 152: tamp.v1.Tamp.CheckClone:output_type -> tamp.v1.ClonePlan
-	118, // 153: tamp.v1.Tamp.Salvage:output_type -> tamp.v1.SalvageReport
-	119, // 154: tamp.v1.Tamp.CountEarlierUploads:output_type -> tamp.v1.EarlierUploads
-	120, // 155: tamp.v1.Tamp.CheckStore:output_type -> tamp.v1.StoreCheck
-	121, // 156: tamp.v1.Tamp.AddNodes:output_type -> tamp.v1.Placement
-	121, // 157: tamp.v1.Tamp.RemoveNodes:output_type -> tamp.v1.Placement
-	122, // 158: tamp.v1.Tamp.ListAddresses:output_type -> tamp.v1.AddressList
-	114, // 159: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
-	123, // 160: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
-	103, // [103:161] is the sub-list for method output_type
-	45,  // [45:103] is the sub-list for method input_type
-	45,  // [45:45] is the sub-list for extension type_name
-	45,  // [45:45] is the sub-list for extension extendee
-	0,   // [0:45] is the sub-list for field type_name
+	62,  // 37: tamp.v1.AlterTableRequest.lost_files:type_name -> tamp.v1.LostFiles
+	59,  // 38: tamp.v1.FileRemoval.in:type_name -> tamp.v1.Cells
+	49,  // 39: tamp.v1.ListTablesResponse.tables:type_name -> tamp.v1.Table
+	63,  // 40: tamp.v1.JobStatus.job:type_name -> tamp.v1.Job
+	0,   // 41: tamp.v1.JobStatus.state:type_name -> tamp.v1.JobState
+	23,  // 42: tamp.v1.ListJobsResponse.jobs:type_name -> tamp.v1.JobStatus
+	64,  // 43: tamp.v1.InitRequest.genesis:type_name -> tamp.v1.Genesis
+	65,  // 44: tamp.v1.ConfigureRequest.settings:type_name -> tamp.v1.Settings
+	66,  // 45: tamp.v1.OverrideRequest.accepted:type_name -> tamp.v1.AcceptedPlan
+	1,   // 46: tamp.v1.Tamp.Session:input_type -> tamp.v1.SessionRequest
+	37,  // 47: tamp.v1.Tamp.BeginIngest:input_type -> tamp.v1.BeginIngestRequest
+	38,  // 48: tamp.v1.Tamp.Pin:input_type -> tamp.v1.PinRequest
+	39,  // 49: tamp.v1.Tamp.Poll:input_type -> tamp.v1.PollRequest
+	40,  // 50: tamp.v1.Tamp.Renew:input_type -> tamp.v1.RenewRequest
+	41,  // 51: tamp.v1.Tamp.Commit:input_type -> tamp.v1.CommitRequest
+	67,  // 52: tamp.v1.Tamp.ClaimKey:input_type -> tamp.v1.ClaimKeyRequest
+	42,  // 53: tamp.v1.Tamp.Release:input_type -> tamp.v1.ReleaseRequest
+	5,   // 54: tamp.v1.Tamp.Batch:input_type -> tamp.v1.BatchRequest
+	68,  // 55: tamp.v1.Tamp.CheckOutputs:input_type -> tamp.v1.CheckOutputsRequest
+	7,   // 56: tamp.v1.Tamp.ListFiles:input_type -> tamp.v1.ListFilesRequest
+	7,   // 57: tamp.v1.Tamp.ListMany:input_type -> tamp.v1.ListFilesRequest
+	9,   // 58: tamp.v1.Tamp.FollowTables:input_type -> tamp.v1.FollowTablesRequest
+	69,  // 59: tamp.v1.Tamp.BeginEdition:input_type -> tamp.v1.BeginEditionRequest
+	14,  // 60: tamp.v1.Tamp.GetTable:input_type -> tamp.v1.GetTableRequest
+	70,  // 61: tamp.v1.Tamp.ListOffsets:input_type -> tamp.v1.ListOffsetsRequest
+	71,  // 62: tamp.v1.Tamp.TrustOffsets:input_type -> tamp.v1.TrustOffsetsRequest
+	16,  // 63: tamp.v1.Tamp.CreateTable:input_type -> tamp.v1.CreateTableRequest
+	17,  // 64: tamp.v1.Tamp.AlterTable:input_type -> tamp.v1.AlterTableRequest
+	72,  // 65: tamp.v1.Tamp.GetSchema:input_type -> tamp.v1.GetSchemaRequest
+	73,  // 66: tamp.v1.Tamp.PruneFiles:input_type -> tamp.v1.PruneFilesRequest
+	74,  // 67: tamp.v1.Tamp.DeclareSchema:input_type -> tamp.v1.DeclareSchemaRequest
+	75,  // 68: tamp.v1.Tamp.DeleteRows:input_type -> tamp.v1.DeleteRowsRequest
+	76,  // 69: tamp.v1.Tamp.ListDeletions:input_type -> tamp.v1.ListDeletionsRequest
+	77,  // 70: tamp.v1.Tamp.CancelDeletion:input_type -> tamp.v1.CancelDeletionRequest
+	19,  // 71: tamp.v1.Tamp.DropTable:input_type -> tamp.v1.DropTableRequest
+	20,  // 72: tamp.v1.Tamp.ListTables:input_type -> tamp.v1.ListTablesRequest
+	22,  // 73: tamp.v1.Tamp.ListJobs:input_type -> tamp.v1.ListJobsRequest
+	25,  // 74: tamp.v1.Tamp.CancelJob:input_type -> tamp.v1.CancelJobRequest
+	28,  // 75: tamp.v1.Tamp.FindUnknown:input_type -> tamp.v1.FindUnknownRequest
+	78,  // 76: tamp.v1.Tamp.TraceFile:input_type -> tamp.v1.TraceFileRequest
+	26,  // 77: tamp.v1.Tamp.FindObject:input_type -> tamp.v1.FindObjectRequest
+	79,  // 78: tamp.v1.Tamp.Import:input_type -> tamp.v1.ImportRequest
+	80,  // 79: tamp.v1.Tamp.ListUnneeded:input_type -> tamp.v1.ListUnneededRequest
+	81,  // 80: tamp.v1.Tamp.ReleaseUnneeded:input_type -> tamp.v1.ReleaseUnneededRequest
+	82,  // 81: tamp.v1.Tamp.SubmitJob:input_type -> tamp.v1.SubmitJobRequest
+	83,  // 82: tamp.v1.Tamp.CreateCredential:input_type -> tamp.v1.CreateCredentialRequest
+	84,  // 83: tamp.v1.Tamp.RevokeCredential:input_type -> tamp.v1.RevokeCredentialRequest
+	85,  // 84: tamp.v1.Tamp.ListCredentials:input_type -> tamp.v1.ListCredentialsRequest
+	86,  // 85: tamp.v1.Tamp.CreateBackup:input_type -> tamp.v1.CreateBackupRequest
+	87,  // 86: tamp.v1.Tamp.ListHeldBackups:input_type -> tamp.v1.ListHeldBackupsRequest
+	88,  // 87: tamp.v1.Tamp.KeepBackup:input_type -> tamp.v1.KeepBackupRequest
+	89,  // 88: tamp.v1.Tamp.DeleteBackup:input_type -> tamp.v1.DeleteBackupRequest
+	30,  // 89: tamp.v1.Tamp.Init:input_type -> tamp.v1.InitRequest
+	33,  // 90: tamp.v1.Tamp.Configure:input_type -> tamp.v1.ConfigureRequest
+	31,  // 91: tamp.v1.Tamp.FinishUpgrade:input_type -> tamp.v1.FinishUpgradeRequest
+	34,  // 92: tamp.v1.Tamp.Override:input_type -> tamp.v1.OverrideRequest
+	90,  // 93: tamp.v1.Tamp.Takeover:input_type -> tamp.v1.TakeoverRequest
+	91,  // 94: tamp.v1.Tamp.CheckRestore:input_type -> tamp.v1.CheckRestoreRequest
+	92,  // 95: tamp.v1.Tamp.CheckClone:input_type -> tamp.v1.CheckCloneRequest
+	93,  // 96: tamp.v1.Tamp.Salvage:input_type -> tamp.v1.SalvageRequest
+	94,  // 97: tamp.v1.Tamp.CountEarlierUploads:input_type -> tamp.v1.EarlierUploadsRequest
+	95,  // 98: tamp.v1.Tamp.CheckStore:input_type -> tamp.v1.CheckStoreRequest
+	96,  // 99: tamp.v1.Tamp.AddNodes:input_type -> tamp.v1.AddNodesRequest
+	97,  // 100: tamp.v1.Tamp.RemoveNodes:input_type -> tamp.v1.RemoveNodesRequest
+	98,  // 101: tamp.v1.Tamp.ListAddresses:input_type -> tamp.v1.ListAddressesRequest
+	35,  // 102: tamp.v1.Tamp.Status:input_type -> tamp.v1.StatusRequest
+	36,  // 103: tamp.v1.Tamp.Overview:input_type -> tamp.v1.OverviewRequest
+	2,   // 104: tamp.v1.Tamp.Session:output_type -> tamp.v1.SessionResponse
+	45,  // 105: tamp.v1.Tamp.BeginIngest:output_type -> tamp.v1.Lease
+	45,  // 106: tamp.v1.Tamp.Pin:output_type -> tamp.v1.Lease
+	45,  // 107: tamp.v1.Tamp.Poll:output_type -> tamp.v1.Lease
+	46,  // 108: tamp.v1.Tamp.Renew:output_type -> tamp.v1.Verdict
+	46,  // 109: tamp.v1.Tamp.Commit:output_type -> tamp.v1.Verdict
+	46,  // 110: tamp.v1.Tamp.ClaimKey:output_type -> tamp.v1.Verdict
+	46,  // 111: tamp.v1.Tamp.Release:output_type -> tamp.v1.Verdict
+	6,   // 112: tamp.v1.Tamp.Batch:output_type -> tamp.v1.BatchResponse
+	99,  // 113: tamp.v1.Tamp.CheckOutputs:output_type -> tamp.v1.CheckOutputsResponse
+	8,   // 114: tamp.v1.Tamp.ListFiles:output_type -> tamp.v1.Listing
+	8,   // 115: tamp.v1.Tamp.ListMany:output_type -> tamp.v1.Listing
+	10,  // 116: tamp.v1.Tamp.FollowTables:output_type -> tamp.v1.FollowTablesResponse
+	100, // 117: tamp.v1.Tamp.BeginEdition:output_type -> tamp.v1.Edition
+	15,  // 118: tamp.v1.Tamp.GetTable:output_type -> tamp.v1.GetTableResponse
+	101, // 119: tamp.v1.Tamp.ListOffsets:output_type -> tamp.v1.ListOffsetsResponse
+	102, // 120: tamp.v1.Tamp.TrustOffsets:output_type -> tamp.v1.TrustOffsetsResponse
+	49,  // 121: tamp.v1.Tamp.CreateTable:output_type -> tamp.v1.Table
+	49,  // 122: tamp.v1.Tamp.AlterTable:output_type -> tamp.v1.Table
+	103, // 123: tamp.v1.Tamp.GetSchema:output_type -> tamp.v1.TableSchema
+	104, // 124: tamp.v1.Tamp.PruneFiles:output_type -> tamp.v1.PruneFilesResponse
+	103, // 125: tamp.v1.Tamp.DeclareSchema:output_type -> tamp.v1.TableSchema
+	105, // 126: tamp.v1.Tamp.DeleteRows:output_type -> tamp.v1.Deletion
+	106, // 127: tamp.v1.Tamp.ListDeletions:output_type -> tamp.v1.DeletionList
+	105, // 128: tamp.v1.Tamp.CancelDeletion:output_type -> tamp.v1.Deletion
+	49,  // 129: tamp.v1.Tamp.DropTable:output_type -> tamp.v1.Table
+	21,  // 130: tamp.v1.Tamp.ListTables:output_type -> tamp.v1.ListTablesResponse
+	24,  // 131: tamp.v1.Tamp.ListJobs:output_type -> tamp.v1.ListJobsResponse
+	49,  // 132: tamp.v1.Tamp.CancelJob:output_type -> tamp.v1.Table
+	29,  // 133: tamp.v1.Tamp.FindUnknown:output_type -> tamp.v1.FindUnknownResponse
+	107, // 134: tamp.v1.Tamp.TraceFile:output_type -> tamp.v1.FileTrace
+	27,  // 135: tamp.v1.Tamp.FindObject:output_type -> tamp.v1.FindObjectResponse
+	108, // 136: tamp.v1.Tamp.Import:output_type -> tamp.v1.ImportResponse
+	109, // 137: tamp.v1.Tamp.ListUnneeded:output_type -> tamp.v1.Unneeded
+	49,  // 138: tamp.v1.Tamp.ReleaseUnneeded:output_type -> tamp.v1.Table
+	110, // 139: tamp.v1.Tamp.SubmitJob:output_type -> tamp.v1.SubmitJobResponse
+	111, // 140: tamp.v1.Tamp.CreateCredential:output_type -> tamp.v1.Credential
+	111, // 141: tamp.v1.Tamp.RevokeCredential:output_type -> tamp.v1.Credential
+	112, // 142: tamp.v1.Tamp.ListCredentials:output_type -> tamp.v1.CredentialList
+	113, // 143: tamp.v1.Tamp.CreateBackup:output_type -> tamp.v1.Backup
+	114, // 144: tamp.v1.Tamp.ListHeldBackups:output_type -> tamp.v1.HeldBackups
+	113, // 145: tamp.v1.Tamp.KeepBackup:output_type -> tamp.v1.Backup
+	113, // 146: tamp.v1.Tamp.DeleteBackup:output_type -> tamp.v1.Backup
+	115, // 147: tamp.v1.Tamp.Init:output_type -> tamp.v1.NodeStatus
+	65,  // 148: tamp.v1.Tamp.Configure:output_type -> tamp.v1.Settings
+	32,  // 149: tamp.v1.Tamp.FinishUpgrade:output_type -> tamp.v1.FinishUpgradeResponse
+	115, // 150: tamp.v1.Tamp.Override:output_type -> tamp.v1.NodeStatus
+	116, // 151: tamp.v1.Tamp.Takeover:output_type -> tamp.v1.TakeoverReport
+	117, // 152: tamp.v1.Tamp.CheckRestore:output_type -> tamp.v1.RestorePlan
+	118, // 153: tamp.v1.Tamp.CheckClone:output_type -> tamp.v1.ClonePlan
+	119, // 154: tamp.v1.Tamp.Salvage:output_type -> tamp.v1.SalvageReport
+	120, // 155: tamp.v1.Tamp.CountEarlierUploads:output_type -> tamp.v1.EarlierUploads
+	121, // 156: tamp.v1.Tamp.CheckStore:output_type -> tamp.v1.StoreCheck
+	122, // 157: tamp.v1.Tamp.AddNodes:output_type -> tamp.v1.Placement
+	122, // 158: tamp.v1.Tamp.RemoveNodes:output_type -> tamp.v1.Placement
+	123, // 159: tamp.v1.Tamp.ListAddresses:output_type -> tamp.v1.AddressList
+	115, // 160: tamp.v1.Tamp.Status:output_type -> tamp.v1.NodeStatus
+	124, // 161: tamp.v1.Tamp.Overview:output_type -> tamp.v1.ClusterStatus
+	104, // [104:162] is the sub-list for method output_type
+	46,  // [46:104] is the sub-list for method input_type
+	46,  // [46:46] is the sub-list for extension type_name
+	46,  // [46:46] is the sub-list for extension extendee
+	0,   // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_proto_tamp_v1_tamp_proto_init() }
