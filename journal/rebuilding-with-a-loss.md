@@ -41,3 +41,17 @@ It takes none of their rows, and the backup and the pause keep them.
 At first it added those that an append-only table had nowhere, since that can repeat no row. That was wrong, and [brought removed and replaced rows back](bugs/a-rebuild-brought-back-rows-that-had-left.md).
 To refuse whenever such a file exists would be no better: with hourly backups there nearly always is one, and its rows are mostly in a later file that the rebuild does read.
 An exact answer needs the records of the merges between to stay for as long as a backup keeps any ancestor.
+
+From level 6 they do. Such a merge leaves a [bridge](../internal/core/catalog/bridges.go), which is a kept record with no files. The rebuild needed no change, since a bridge reads like a record whose files were all deleted.
+
+| Option | Outcome |
+| --- | --- |
+| Keep every merge's record until the newest backup ends | By arithmetic, 500 jobs a second for a day's backups are 43 million records. Most of those merges have only new rows. |
+| Decide when the garbage is collected, by looking for a kept record that wrote an input | That is exact, and off the commit path. But it needs an index of kept records by token, on disk. |
+| A flag on each file that descends from a kept one | It is exact too, and changes the packed form of files. |
+| **One position for each table,** above which no run has kept rows | Chosen. A commit compares two numbers. A later file that is moved into an old run makes a needless bridge. |
+| Infer the links from positions, and keep no record of plain merges | It needs no bound. But a mistake brings removed rows back, as the first try did. Not built. |
+
+A bridge names only the inputs that may lead to a kept file, and has no offsets. It need last only as long as the newest backup, since the next one names its output.
+
+A table whose every merge rewrites its oldest rows would still leave a bridge for each job. So a table has at most 256 kept records, and 16 more for each kept file. Past that, the rebuild names the backup's files as before.

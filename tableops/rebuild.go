@@ -41,7 +41,7 @@ type RebuildOptions struct {
 	// It also accepts a file whose rows all match, if the order of those with equal keys is a guess.
 	// Before it takes either, Rebuild pauses the table's deleting, so the ancestors stay until an operator resumes that.
 	AcceptDataLoss bool
-	// UndoDeletions lets AcceptDataLoss go on in a table from which rows have been deleted, although they may come back.
+	// UndoDeletions lets AcceptDataLoss go on in a table from which rows have been deleted or files removed, although they may come back.
 	UndoDeletions bool
 	// Deleted are deletions of rows that the lost files had been through, which the catalog forgets once they are done.
 	// A rebuild repeats them on the ancestors. Only their keys and their predicates count, and a wrong one is never carried out.

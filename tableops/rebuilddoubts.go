@@ -36,6 +36,14 @@ func (m *remnant) resolveDoubts(ctx context.Context) (err error) {
 	return err
 }
 
+// checkRemovedSiblings is for the rows of a sibling that an operator has removed, or whose heir was. No file has those any more,
+// so they look just like the lost file's own.
+func (m *remnant) checkRemovedSiblings() {
+	if !m.UndoDeletions && slices.ContainsFunc(m.doubts, func(d doubt) bool { return d.merge.RowsMayBeRemoved && !d.onlyAtEnds }) {
+		m.refuse(`it may have rows of a file that "tamp table remove-file" has removed. To go ahead although those may come back, add --undo-deletions`)
+	}
+}
+
 // mayDescend reports whether a file was written by a merge or after it.
 func (m *remnant) mayDescend(path string, merge *tampv1.PastMerge) bool {
 	return m.spares.tokenOf(path) >= m.spares.tokenOf(merge.Prefix+"0")

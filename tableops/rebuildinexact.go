@@ -131,6 +131,7 @@ func (m *remnant) gather(ctx context.Context) (err error) {
 	if err == nil && m.refusal == "" {
 		err = m.noteUnlinked(ctx)
 	}
+	m.checkRemovedSiblings()
 	if m.checkUnrepeatedDeletions(); m.hasRowsTooMany() {
 		m.refuse("it has more rows than the file had, so some may be repeated or outdated")
 	}

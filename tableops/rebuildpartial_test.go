@@ -1,7 +1,6 @@
 package tableops_test
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -9,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/tableops"
@@ -124,9 +122,15 @@ func testPartialRecords(t *testing.T, level uint32) {
 	})
 }
 
-// A backup keeps the first two files. Tamp deletes their merge's output and that of the next merge, and with those the records that lead to them.
-func TestKnownBugConsentOnlyNamesTheAncestorsBeyondAForgottenMerge(t *testing.T) {
-	ownCluster(t, wire.ReleaseLevel, hasty())
+// A backup keeps the first two files. Tamp deletes their merge's output and that of the next merge, and with those the garbage's records that lead to them.
+func TestConsentKeepsTheRowsOfABackupsFilesBeyondDeletedMerges(t *testing.T) {
+	for _, level := range []uint32{wire.Level5, wire.Level6} {
+		t.Run(fmt.Sprint("level ", level), func(t *testing.T) { testDeletedMerges(t, level) })
+	}
+}
+
+func testDeletedMerges(t *testing.T, level uint32) {
+	ownCluster(t, level, hasty())
 	tables := map[tampv1.MergeRule]string{appendOnly: newMergedTable(t, appendOnly, 0), newestWins: newMergedTable(t, newestWins, 0)}
 	kept := map[string]*tampv1.File{}
 	for _, table := range tables {
@@ -144,18 +148,14 @@ func TestKnownBugConsentOnlyNamesTheAncestorsBeyondAForgottenMerge(t *testing.T)
 	collect(t, tables[appendOnly], tables[newestWins])
 	for _, table := range tables {
 		lose(liveFiles(t, table)[0])
-		if got := acceptLoss(t, table)[0]; !slices.Contains(got.Unlinked, kept[table].Path) {
-			t.Fatalf("the rebuild reports %+v", got)
+		// Level 5 keeps nothing that leads to those files, so it can only name them.
+		if got := acceptLoss(t, table)[0]; slices.Contains(got.Unlinked, kept[table].Path) != (level == wire.Level5) {
+			t.Errorf("the rebuild reports %+v", got)
+		}
+		if level == wire.Level6 {
+			requireRows(t, table, "a=1", "b=2", "c=3", "z=1")
 		}
 	}
-	var wrong error
-	switch got := rowsOf(t, tables[appendOnly]); {
-	case slices.Equal(got, []string{"a=1", "z=1"}):
-		wrong = errors.New("the rows b and c survive in a backup's files, and the table lacks them")
-	case !slices.Equal(got, []string{"a=1", "b=2", "c=3", "z=1"}):
-		t.Fatalf("the table has %q", got)
-	}
-	known.Bug(t, wrong)
 }
 
 // The merge of the removed file is a dead end, just like one whose output was merged onward and deleted.
@@ -170,4 +170,22 @@ func TestConsentBringsBackNoRowOfAFileThatWasRemoved(t *testing.T) {
 	lose(gone)
 	acceptLoss(t, table)
 	requireRows(t, table, "a=1", "z=1")
+}
+
+// The repeat of the first merge has rows of all its outputs, and nothing says which of them the removed one had.
+func TestConsentBringsBackNoRowOfASiblingThatWasRemoved(t *testing.T) {
+	table, random := newMergedTable(t, appendOnly, 5000), rand.New(rand.NewPCG(1, 0))
+	write(t, table, everyFifth(random, true)...)
+	gone := write(t, table, everyFifth(random, false)...)
+	outputs := rewriteAll(t, table)
+	must(startCluster().RemoveFile(t.Context(), tableops.RemoveOptions{Table: table, Path: outputs[1].Path, Force: true}))
+	write(t, table, "a=1", "z=1")
+	setPolicy(t, table, &tampv1.Policy{TargetFileBytes: 1 << 20, FullRunBytes: 1 << 30})
+	for _, file := range []*tampv1.File{rewriteAll(t, table)[0], outputs[0], outputs[1], gone} {
+		lose(file)
+	}
+	wantRefusal(t, acceptLoss(t, table), "remove-file")
+	if got := must(startCluster().Rebuild(t.Context(), tableops.RebuildOptions{Table: table, AcceptDataLoss: true, UndoDeletions: true}))[0]; got.New == nil {
+		t.Errorf("with leave to bring rows back, the rebuild reports %+v", got)
+	}
 }

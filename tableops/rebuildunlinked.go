@@ -7,7 +7,8 @@ import (
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 
-// A backup can keep a file's ancestors for much longer than Tamp records the merges between them.
+// A backup can keep a file's ancestors for much longer than Tamp records the merges between them. From level 6 that is rare, since
+// the catalog keeps bridges over those merges. It still happens if a table has no room for more, or if their backup was deleted early.
 //
 // Say that a backup keeps a and b, that those were merged into x, x and c into y, and y and the kept d into z. Once x and c are deleted,
 // no record leads from y to a and b, and their merge is a dead end. If z is then lost, a and b still have some of its rows.

@@ -24,7 +24,7 @@ type tableRebuildCmd struct {
 	Contents       bool     `help:"Also find files that have the right size and other rows, by reading the whole table."`
 	DryRun         bool     `commandLineOnly:"" help:"Only look for the files to merge."`
 	AcceptDataLoss bool     `commandLineOnly:"" help:"Where the result does not match, take it all the same. Rows are then missing or out of order, and in a newest-wins table older values may show again. It pauses the table's deleting, and needs an admin."`
-	UndoDeletions  bool     `commandLineOnly:"" help:"With --accept-data-loss: go on in a table from which rows have been deleted, although they may come back. Then repeat those deletions."`
+	UndoDeletions  bool     `commandLineOnly:"" help:"With --accept-data-loss: go on in a table from which rows have been deleted or files removed, although their rows may come back. Then repeat those deletions."`
 	DeletedWhere   []string `placeholder:"PREDICATE" sep:"none" commandLineOnly:"" help:"Repeat on the ancestors a deletion that had this --where."`
 	DeletedKey     []string `placeholder:"KEY" sep:"none" commandLineOnly:"" help:"The same for its --key. It may be repeated."`
 	DeletedMinKey  []string `placeholder:"KEY" sep:"none" commandLineOnly:"" help:"The same for its --min-key."`

@@ -76,16 +76,27 @@ func whyLate(ctx context.Context, c *caller, ingest *client.Ingest, judged *tamp
 	if err != nil {
 		return err
 	}
-	return checkStillBlind(judged, now.GetSpec())
+	return checkStillBlind(judged, now)
 }
 
 // checkStillBlind returns a conflict if an append was judged as a blind one, and the table has since stopped taking those.
-// That change ends the table's ingests, so it is enough to check the spec that an ingest began with.
-func checkStillBlind(judged *tampv1.Table, later *tampv1.TableSpec) error {
-	if appendsBlindly(judged) && !rules.AppendsBlindly(later, judged.GetSafeRefusals()) {
+func checkStillBlind(judged, later *tampv1.Table) error {
+	if appendsBlindly(judged) && !appendsBlindly(later) {
 		return requirementFailed("the table no longer takes blind appends; load the table again")
 	}
 	return nil
+}
+
+// checkBlindIngest is checkStillBlind for an ingest that has begun. The end of blind appends ends the table's ingests, so no later look is needed.
+// The ingest has the table's spec. But the end of an upgrade changes no spec, so before that, the table is read again.
+func checkBlindIngest(ctx context.Context, c *caller, ingest *client.Ingest, judged *tampv1.Table) (err error) {
+	later := &tampv1.Table{Spec: ingest.GetTable(), SafeRefusals: judged.GetSafeRefusals()}
+	if appendsBlindly(later) && !rules.AppendsBlindly(later.Spec, true) {
+		if later, err = c.GetTable(ctx, judged.GetSpec().GetName()); err != nil {
+			return err
+		}
+	}
+	return checkStillBlind(judged, later)
 }
 
 // declareWithRows has an ingest's commit carry new columns. That commit is late if others are added after this.

@@ -27,7 +27,7 @@ func TestAnAppendThatWasJudgedBlindConflictsOnceAppendsAreStrict(t *testing.T) {
 		judged, later *tampv1.TableSpec
 		conflicts     bool
 	}{{blind, blind, false}, {blind, strict, true}, {strict, blind, false}, {strict, strict, false}} {
-		if err := checkStillBlind(&tampv1.Table{Spec: test.judged}, test.later); isConflict(err) != test.conflicts {
+		if err := checkStillBlind(&tampv1.Table{Spec: test.judged}, &tampv1.Table{Spec: test.later}); isConflict(err) != test.conflicts {
 			t.Errorf("%+v got %v", test, err)
 		}
 	}

@@ -139,7 +139,7 @@ func (s *Server) commitAppends(ctx context.Context, r *request, wanted *change) 
 		return table, nil
 	}
 	v, err := s.judge(ctx, r.caller, table, wanted)
-	if err = cmp.Or(err, checkStillBlind(table, ingest.GetTable())); err == nil {
+	if err = cmp.Or(err, checkBlindIngest(ctx, r.caller, ingest, table)); err == nil {
 		err = s.append(ctx, r.caller, ingest, table, fresh, v)
 	}
 	if isConflict(err) && len(fresh) < len(wanted.appends) {

@@ -80,6 +80,7 @@ func (ap *applier) setCluster(next cluster.Record) *wire.Outcome {
 	ap.tables.noteEarlierCopies(oldLevel)
 	ap.doubtRecentOffsets(oldLevel)
 	ap.noteRise(oldLevel)
+	ap.guardAppendsOnRise(oldLevel)
 	ap.history.followStoreLease(oldSettings)
 	return &wire.Outcome{Cluster: ap.Cluster()}
 }

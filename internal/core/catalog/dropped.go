@@ -145,7 +145,7 @@ func (ap *applier) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
 
 // noteIfSpent follows every change that may take the last thing from a dropped table. Nothing can give it more.
 func (ap *applier) noteIfSpent(t *Table) {
-	left := t.state.Garbage.Totals().Files + t.state.UnneededLog.Totals().Files + t.state.Kept.Files + uint64(len(t.state.RunList.Marks)+t.pins.Len())
+	left := t.state.Garbage.Totals().Files + t.state.UnneededLog.Totals().Files + t.state.Kept.Records() + uint64(len(t.state.RunList.Marks)+t.pins.Len())
 	if t.state.Dropped && left == 0 && t.state.ForgetMs == 0 {
 		ap.touch(t)
 		t.state.ForgetMs = ap.timeMs + int64(ap.Settings().GetVerdictMemoryMs())

@@ -64,8 +64,31 @@ func (ap *applier) noteStrictAppends(t *Table, next *tampv1.TableSpec) {
 		return spec.GetIceberg() != nil && !rules.AppendsBlindly(spec, ap.Level() >= wire.Level6)
 	}
 	if !isStrict(t.state.Spec) && isStrict(next) && ap.Level() >= wire.Level5 {
-		ap.closeIngests(t)
-		t.state.GuardedVersion, t.state.OptionsRevision = t.state.Version, t.state.Revision
+		ap.endBlindAppends(t)
+	}
+}
+
+func (ap *applier) endBlindAppends(t *Table) {
+	ap.closeIngests(t)
+	t.state.GuardedVersion, t.state.OptionsRevision = t.state.Version, t.state.Revision
+}
+
+// guardAppendsOnRise follows a change of the level. It is noteStrictAppends for the tables whose appends level 6 guards unasked.
+func (ap *applier) guardAppendsOnRise(oldLevel uint32) {
+	if oldLevel >= wire.Level6 || ap.Level() < wire.Level6 {
+		return
+	}
+	var wereBlind []TableID
+	for t := range ap.tables.TablesAfter(0) {
+		if spec := t.state.Spec; !t.state.Dropped && spec.GetIceberg() != nil && rules.AppendsBlindly(spec, false) && !rules.AppendsBlindly(spec, true) {
+			wereBlind = append(wereBlind, t.state.TableID)
+		}
+	}
+	for _, id := range wereBlind {
+		t := ap.tables.table(id)
+		ap.touch(t)
+		t.state.Revision++
+		ap.endBlindAppends(t)
 	}
 }
 

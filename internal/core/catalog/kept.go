@@ -91,18 +91,23 @@ const maxRepeatedNameBytes = 2048
 // withAllInputs returns a job's making for records that each have only some of its inputs. The successor has the marks of all.
 func withAllInputs(by Successor, inputs *leavingRuns) string {
 	making := runstore.ParseMaking(by.Making)
+	if making.InputFiles, making.InputNames = inputs.Files, namesOfInputs(inputs); making.InputNames != "" {
+		making.InputMarks = by.Marks
+	}
+	return string(runstore.AppendMaking(nil, making))
+}
+
+// namesOfInputs packs them all, or returns "" if they are too long to repeat.
+func namesOfInputs(inputs *leavingRuns) string {
 	var names []byte
 	for run := range runstore.Each(inputs.packed) {
 		for f := range run.EachFile() {
-			if len(names) <= maxRepeatedNameBytes {
-				names = garbage.AppendFile(names, f.Origin, f.Name)
+			if names = garbage.AppendFile(names, f.Origin, f.Name); len(names) > maxRepeatedNameBytes {
+				return ""
 			}
 		}
 	}
-	if making.InputFiles = inputs.Files; len(names) <= maxRepeatedNameBytes {
-		making.InputMarks, making.InputNames = by.Marks, string(names)
-	}
-	return string(runstore.AppendMaking(nil, making))
+	return string(names)
 }
 
 // Backups are numbered from 1.
@@ -139,7 +144,7 @@ func (ap *applier) keep(t *Table, k table.KeptRuns, record []byte) {
 func (ap *applier) addKept(t *Table, q *table.KeptQueue, k table.KeptRuns) {
 	ap.touch(t)
 	before := t.state.Kept.Files
-	if t.state.Kept.Add(q, k); before == 0 {
+	if t.state.Kept.Add(q, k); t.state.Kept.Records() == 1 {
 		ap.tables.keeping.Insert(t.state.TableID)
 	}
 	ap.gauges.kept += int64(t.state.Kept.Files - before)
@@ -160,7 +165,7 @@ func (ap *applier) takeKept(t *Table, q *table.KeptQueue, records uint64, taken 
 	if q.Len() == 0 {
 		q.LastBackup = 0
 	}
-	if t.state.Kept.Files == 0 {
+	if t.state.Kept.Records() == 0 {
 		ap.tables.keeping.Delete(t.state.TableID)
 	}
 }

@@ -155,7 +155,7 @@ func (ts *tableSet) indexTable(t *Table) {
 	ts.gauges.held += int64(t.state.Garbage.Totals().HeldFiles)
 	ts.indexGarbage(t)
 	ts.indexDeletions(t)
-	if ts.gauges.kept += int64(t.state.Kept.Files); t.state.Kept.Files > 0 {
+	if ts.gauges.kept += int64(t.state.Kept.Files); t.state.Kept.Records() > 0 {
 		ts.keeping.Insert(t.state.TableID)
 	}
 	if t.state.UnneededLog.Totals().Files > 0 {

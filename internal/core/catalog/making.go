@@ -50,5 +50,7 @@ func (ap *applier) discardMerged(t *Table, in *leavingRuns, outputs []File, maki
 		var space [64]byte
 		by.Making, by.Marks = string(runstore.AppendMaking(space[:0], making)), string(in.marks)
 	}
-	ap.discard(t, in, by)
+	if ap.discard(t, in, by); ap.Level() >= wire.Level6 {
+		ap.keepBridge(t, in, making, by)
+	}
 }

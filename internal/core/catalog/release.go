@@ -35,7 +35,7 @@ func (hs *holdSet) planRelease(t *Table, budget int, r *release) {
 	}
 	if r.left > 0 {
 		for k := range t.state.Kept.Lingering.EachRuns {
-			if r.lingering, r.left, r.cost = r.lingering+1, r.left-1, r.cost+int(k.Count()); r.left == 0 || r.cost >= budget {
+			if r.lingering, r.left, r.cost = r.lingering+1, r.left-1, r.cost+max(1, int(k.Count())); r.left == 0 || r.cost >= budget {
 				break
 			}
 		}
@@ -47,7 +47,7 @@ func (hs *holdSet) planRelease(t *Table, budget int, r *release) {
 		if k.Last > hs.backups.HighestEnded {
 			return
 		}
-		if r.recent, r.cost = r.recent+1, r.cost+int(k.Count()); r.cost >= budget {
+		if r.recent, r.cost = r.recent+1, r.cost+max(1, int(k.Count())); r.cost >= budget {
 			return
 		}
 	}
@@ -95,6 +95,9 @@ func (ap *applier) releaseKept() {
 		if r.cost < budget || t.state.Kept.Files == 0 {
 			ap.followKeepers(t, true)
 		}
+		if r.lingering+r.recent > 0 {
+			ap.noteIfSpent(t) // Bridges leave no garbage.
+		}
 		if budget -= r.cost; budget <= 0 {
 			b.ReleaseFrom, b.ReleaseLeft = uint64(next), r.left+1
 			return
@@ -126,7 +129,7 @@ func (rd *Reader) checkKept(t *Table) error {
 	if files != t.state.Kept.Files || bytes != t.state.Kept.Bytes {
 		return fmt.Errorf("it keeps %d files of %d bytes for backups, but counts %d of %d", files, bytes, t.state.Kept.Files, t.state.Kept.Bytes)
 	}
-	if rd.tables.keeping.Contains(t.state.TableID) != (files > 0) {
+	if rd.tables.keeping.Contains(t.state.TableID) != (t.state.Kept.Records() > 0) {
 		return errors.New("the index of tables that keep files for backups is wrong about it")
 	}
 	return nil

@@ -70,7 +70,9 @@ func (ap *applier) removeFile(t *Table, req *tampv1.FileRemoval, inputs *wire.Fo
 	}
 	ap.cancelIn(t, func(s Span) bool { return s.Cell == run.Cell && s.Holds(run.Position) })
 	ap.discard(t, ap.holds.leaving(string(runstore.AppendPartial(nil, run.Place, kept[i:i+1]))), Successor{})
-	ap.raiseVersion(t)
+	if ap.raiseVersion(t); ap.Level() >= wire.Level6 {
+		t.state.LastRemovedCounter = max(t.state.LastRemovedCounter, kept[i].Origin.Counter)
+	}
 	facts := run.Facts()
 	facts.Written = t.state.Version
 	rest := t.state.AppendLive(nil, run.Place, facts, slices.Delete(kept, i, i+1))

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/quarrystone/tamp/internal/core/fileset"
 	"github.com/quarrystone/tamp/internal/core/garbage"
@@ -123,7 +122,7 @@ func (off *Offline) revive(old *Table, forgotImports bool) {
 			live.Add(t.state.Path(f.Origin, f.Name), 0)
 		}
 	}
-	successors := changedSuccessors(old, t)
+	successors := changedSuccessors(old, t, off.Level())
 	off.takeOutOfLeft(t, live, successors)
 
 	now := t.state
@@ -154,23 +153,6 @@ func (off *Offline) revive(old *Table, forgotImports bool) {
 	off.noteAbandoned(t, &now)
 }
 
-// changedSuccessors returns, by path, the packed successors that files had in the past, where the present has others.
-// An earlier rewind brought those files back, and they left again. They must now wait for the past's outputs to be checked.
-func changedSuccessors(past, present *Table) map[string]string {
-	var now fileset.Set
-	for path, by := range present.state.Successors {
-		now.Add(path, 0)
-		now.Add(path+by, 1)
-	}
-	changed, none := map[string]string{}, string(runstore.AppendSuccessor(nil, Successor{}))
-	for path, by := range past.state.Successors {
-		if by != none && now.Has(path, 0) && !now.Has(path+by, 1) {
-			changed[strings.Clone(path)] = by
-		}
-	}
-	return changed
-}
-
 // takeOutOfLeft takes files out of every record of those that have left a table, and gives others new successors.
 func (off *Offline) takeOutOfLeft(t *Table, files *fileset.Set, successors map[string]string) {
 	off.unkeep(t, &t.state.Kept.Lingering, files, successors)
@@ -183,6 +165,9 @@ func (off *Offline) unkeep(t *Table, q *table.KeptQueue, files *fileset.Set, suc
 	for left := q.Len(); left > 0; left -= min(left, recordsPerRelief) {
 		off.applier.takeKept(t, q, min(left, recordsPerRelief), func(k table.KeptRuns) {
 			by, packed := k.Parse()
+			if packed == "" && !t.namesAny(by, files) {
+				off.applier.addKept(t, q, k) // It is a bridge, and its inputs have still left.
+			}
 			own, runsBy := string(runstore.AppendSuccessor(nil, by)), map[string][]byte{}
 			for run := range runstore.Each(packed) {
 				// Each is a run of one file.
@@ -199,6 +184,16 @@ func (off *Offline) unkeep(t *Table, q *table.KeptQueue, files *fileset.Set, suc
 		})
 		off.loader.relieve(t)
 	}
+}
+
+// namesAny reports whether a bridge has any of some files among its inputs.
+func (t *Table) namesAny(bridge Successor, files *fileset.Set) bool {
+	for names := runstore.NewReader(runstore.ParseMaking(bridge.Making).InputNames); names.More(); {
+		if files.Has(t.state.Path(names.Origin(), names.Text()), 0) {
+			return true
+		}
+	}
+	return false
 }
 
 // movedFiles are those on their way to new records of garbage, by their packed successor.

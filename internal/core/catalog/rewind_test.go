@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/view/collect"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -190,5 +191,34 @@ func TestAnImportThatARewindForgotIsDoneAgainAndThenMayBeRevived(t *testing.T) {
 	c.rewindTo(t, imported)
 	if again := c.Reader().JudgeImport(req); !slices.Equal(again.GetPresent(), []bool{true}) || !again.GetTable().GetBorrowed() {
 		t.Errorf("once it is revived, a repeat gives %v", again)
+	}
+}
+
+// Between two rewinds the inputs of a merge leave the table in another order, or in other groups.
+func TestASecondRewindKeepsTheOrderAndTheMarksOfAMergesInputs(t *testing.T) {
+	for _, backedUp := range []bool{false, true} {
+		c := newBackedUp()
+		for i := range uint32(3) {
+			lease := c.do(&wire.Command{Op: &wire.Command_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: "t"}}}).GetLease()
+			file := &tampv1.File{Path: rules.Prefix("tamp", rules.MaxShards, lease.GetToken()) + "0.sst", Bytes: 1, Rows: 1, Checksum: new(i + 1)}
+			c.do(&wire.Command{Op: &wire.Command_Result{Result: rules.ResultOf(&tampv1.CommitRequest{Token: lease.GetToken(), Runs: []*tampv1.Run{{Files: []*tampv1.File{file}}}})}})
+		}
+		unmerged := reloaded(t, c.Catalog)
+		c.mergeAll()
+		output, _ := liveIn(c.Catalog)
+		trace := func() []*tampv1.PastMerge {
+			return Trace(c.Reader().Table("t").Image(), &tampv1.TraceFileRequest{Path: slices.Sorted(maps.Keys(output))[0]}).GetMerges()
+		}
+		merged, want := reloaded(t, c.Catalog), trace()[0]
+		if c.rewindTo(t, unmerged); backedUp {
+			c.do(c.backUp()...)
+		}
+		_, positions := liveIn(c.Catalog)
+		c.do(c.beginJob(positions[1:]))
+		c.mergeAll()
+		c.rewindTo(t, merged)
+		if got := trace()[0]; !proto.Equal(got, want) {
+			t.Errorf("with a backup: %v: the merge was %v, and is now %v", backedUp, want, got)
+		}
 	}
 }

@@ -67,3 +67,24 @@ func TestASalvageKeepsTheGuardOfAnUpsert(t *testing.T) {
 		})
 	}
 }
+
+// A table from before level 5 takes engines' appends blindly until level 6. One such append lies between an upsert's read and its commit.
+func TestAnUpsertThatSpansTheRiseToLevel6ConflictsWithABlindAppend(t *testing.T) {
+	c := &backedUp{Catalog: NewAtLevel(wire.Level4, 0, 1, &tampv1.Settings{})}
+	spec := &tampv1.TableSpec{Name: "t", Format: "f", MergeRule: tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, Iceberg: &tampv1.Iceberg{}}
+	c.do(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: spec}}})
+	c.riseTo(wire.Level5)
+	read := c.version()
+	c.do(c.beginIngest(1))
+	underWay := c.beginIngest(1)
+	c.riseTo(wire.Level6)
+	if verdict := c.upsert(read); verdict.GetKind() != tampv1.VerdictKind_VERDICT_KIND_CONFLICT {
+		t.Errorf("the upsert gets %v", verdict)
+	}
+	if verdict := c.do(underWay).GetVerdict(); verdict.GetKind() != tampv1.VerdictKind_VERDICT_KIND_LATE {
+		t.Errorf("a blind append that was under way gets %v", verdict)
+	}
+	if verdict := c.upsert(c.version()); verdict.GetKind() != tampv1.VerdictKind_VERDICT_KIND_COMMITTED {
+		t.Errorf("an upsert that has read again gets %v", verdict)
+	}
+}

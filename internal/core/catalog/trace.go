@@ -109,6 +109,7 @@ func (t *tracer) follow(token Origin, name string) bool {
 		merge := &tampv1.PastMerge{
 			Prefix: t.im.Path(past.Tokens[0], rules.MarkOf(output.Name)), Position: uint64(past.Position),
 			OrderGuessed: past.OrderGuessed(), OtherOrders: t.removals.OtherOrders(output.Origin, t.ages, inputs), Making: past.Making(),
+			RowsMayBeRemoved: past.Tokens[0].Counter <= t.im.LastRemovedCounter(),
 		}
 		for _, token := range past.Tokens[1:] {
 			merge.OtherPrefixes = append(merge.OtherPrefixes, t.im.Path(token, rules.MarkOf(output.Name)))

@@ -88,25 +88,16 @@ func (t *State) heirsSince(by runstore.Successor) (in *tampv1.Cells, counter uin
 	return in, counter
 }
 
-// Successors yields the path and the packed successor of each file that has left the table and may still be in the store.
-func (t *State) Successors(yield func(path, by string) bool) {
-	each := func(by runstore.Successor, files iter.Seq2[runstore.Origin, string]) bool {
-		packed := string(runstore.AppendSuccessor(nil, by))
-		for from, name := range files {
-			if !yield(t.Path(from, name), packed) {
-				return false
-			}
-		}
-		return true
-	}
+// Left yields the successor and the files of each record of files that have left the table and may still be in the store.
+func (t *State) Left(yield func(by runstore.Successor, files iter.Seq2[runstore.Origin, string]) bool) {
 	for k := range t.Kept.All {
-		if by, _ := k.Parse(); !each(by, k.Files) {
+		if by, _ := k.Parse(); !yield(by, k.Files) {
 			return
 		}
 	}
 	for _, log := range []*garbage.Log{&t.Garbage, &t.UnneededLog} {
 		for record := range log.All {
-			if !each(record.By, record.Files) {
+			if !yield(record.By, record.Files) {
 				return
 			}
 		}

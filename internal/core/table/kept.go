@@ -44,6 +44,9 @@ func (q *KeptQueue) EachRuns(yield func(KeptRuns) bool) {
 	q.All(func(_ uint64, packed string) bool { return yield(ParseKept(packed)) })
 }
 
+// Records counts them, with the bridges, which have no files. See catalog/bridges.go.
+func (f *KeptFiles) Records() uint64 { return f.Lingering.Len() + f.Recent.Len() }
+
 func (f *KeptFiles) All(yield func(KeptRuns) bool) {
 	for k := range f.Lingering.EachRuns {
 		if !yield(k) {

@@ -60,7 +60,7 @@ func (m *PastMerge) withDeleted(named []Ancestor) (inputs []Ancestor, whole bool
 		return named, false
 	case m.thinned:
 		return append(named, Ancestor{Unnamed: true}), false
-	case named[0].rank == 0:
+	case len(named) > 0 && named[0].rank == 0:
 		return named, true
 	}
 	making := runstore.ParseMaking(m.making)
@@ -77,9 +77,9 @@ func (m *PastMerge) withDeleted(named []Ancestor) (inputs []Ancestor, whole bool
 	}
 	all, names := runstore.Successor{Marks: making.InputMarks}, runstore.NewReader(making.InputNames)
 	for i := range making.InputFiles {
-		in := Ancestor{Unnamed: true}
+		in := Ancestor{Unnamed: true, Mark: all.MarkOf(int(i), int(making.InputFiles))}
 		if names.More() {
-			in = Ancestor{Origin: names.Origin(), Name: names.Text(), Backup: NoBackup, Mark: all.MarkOf(int(i), int(making.InputFiles))}
+			in = Ancestor{Origin: names.Origin(), Name: names.Text(), Backup: NoBackup, Mark: in.Mark}
 		}
 		if len(named) > 0 && named[0].rank <= i+1 {
 			in, named = named[0], named[1:]
@@ -125,14 +125,18 @@ func (m *PastMerge) Offsets() map[uint64]runstore.Offsets {
 	return runstore.ParseOffsetsList(runstore.ParseMaking(m.making).Offsets)
 }
 
+// LastRemovedCounter returns the field of State.
+func (im *Image) LastRemovedCounter() uint64 { return im.state.LastRemovedCounter }
+
 // Removals has a cell's merges, by each token that wrote outputs.
 type Removals map[runstore.Origin]*PastMerge
 
 func (im *Image) RemovalsIn(cell runstore.Cell) Removals {
 	found := Removals{}
+	// A commit that replaced cells has no position, and its rows did not come from the files that it removed.
+	isOfCell := func(by runstore.Successor) bool { return by.At.Position != 0 && im.state.HomeCell(by.At.Cell) == cell }
 	add := func(by runstore.Successor, files iter.Seq2[runstore.Origin, string], backup uint64) {
-		// A commit that replaced cells has no position, and its rows did not come from the files that it removed.
-		if by.At.Position == 0 || im.state.HomeCell(by.At.Cell) != cell {
+		if !isOfCell(by) {
 			return
 		}
 		var list []Ancestor
@@ -145,13 +149,7 @@ func (im *Image) RemovalsIn(cell runstore.Cell) Removals {
 		if len(list) == 0 {
 			return
 		}
-		merge := found[by.From]
-		if merge == nil {
-			merge = &PastMerge{Tokens: slices.Collect(by.Tokens), Position: by.At.Position, making: by.Making}
-			for _, token := range merge.Tokens {
-				found[token] = merge
-			}
-		}
+		merge := found.of(by)
 		merge.thinned = merge.thinned || len(by.Marks) > len(list)*runstore.MarkBytes
 		// Ranks give the order, and so does that in which a merge's kept records were written.
 		if last := len(merge.lists) - 1; last >= 0 && (by.Rank != 0 || isKept(backup) && isKept(merge.lists[last][0].Backup)) {
@@ -163,18 +161,40 @@ func (im *Image) RemovalsIn(cell runstore.Cell) Removals {
 	for record := range im.state.UnneededLog.All {
 		add(record.By, record.Files, 0) // Imports are a table's first files.
 	}
+	var bridges []runstore.Successor
 	for k := range im.state.Kept.All {
-		by, _ := k.Parse()
-		add(by, k.Files, k.First)
+		if by, runs := k.Parse(); runs != "" {
+			add(by, k.Files, k.First)
+		} else if isOfCell(by) {
+			bridges = append(bridges, by)
+		}
 	}
 	for record := range im.state.Garbage.All {
 		add(record.By, record.Files, NoBackup)
+	}
+	for _, by := range bridges {
+		if merge := found.of(by); len(merge.lists) == 0 {
+			merge.lists = [][]Ancestor{nil}
+		} else if merge.lists[0][0].rank != 0 {
+			merge.making = by.Making // Its other records had no room for the names.
+		}
 	}
 	for merge := range found.each {
 		slices.SortStableFunc(merge.lists[0], func(a, b Ancestor) int { return cmp.Compare(a.rank, b.rank) })
 		merge.lists[0], merge.Whole = merge.withDeleted(merge.lists[0])
 	}
 	return found
+}
+
+// of returns a successor's merge, which it adds if that is new.
+func (r Removals) of(by runstore.Successor) *PastMerge {
+	if r[by.From] == nil {
+		merge := &PastMerge{Tokens: slices.Collect(by.Tokens), Position: by.At.Position, making: by.Making}
+		for _, token := range merge.Tokens {
+			r[token] = merge
+		}
+	}
+	return r[by.From]
 }
 
 // each yields every merge once, in no order.
