@@ -15,7 +15,7 @@ import (
 // Task is one attempt at a job, as a [Merger] sees it. Its methods are safe for concurrent use.
 // Their transfers count as progress, and their errors say whether the input or the store is at fault.
 type Task struct {
-	// Job has the input runs, oldest first.
+	// Job has the input runs, oldest first. Other jobs may share the filters of its rewrite, so do not change those.
 	Job   *tampv1.Job
 	Table *tampv1.TableSpec
 

@@ -35,7 +35,11 @@ func (x *Command) Token() (Token, bool) {
 
 // RoughSize is within a small factor of an outcome's encoded size, and much quicker to find.
 func (x *Outcome) RoughSize() int {
-	return 256 + len(x.GetPackedInputs()) + len(x.GetVerdict().GetReason()) +
+	job, cuts := x.GetLease().GetJob(), 0
+	for _, key := range job.GetCutKeys() {
+		cuts += len(key)
+	}
+	return 256 + cuts + job.GetRewrite().SizeVT() + job.GetSlice().SizeVT() + 2*len(x.GetFilters()) + len(x.GetPackedInputs()) + len(x.GetVerdict().GetReason()) +
 		len(x.GetLease().GetTable().GetFormatOptions()) + len(x.GetTable().GetSpec().GetFormatOptions()) +
 		len(x.GetLease().GetTable().GetSchema()) + len(x.GetTable().GetSpec().GetSchema())
 }

@@ -47,7 +47,9 @@ type Forward struct {
 	// For each format, the longest usual job among the door's offers. Only some Forwards repeat them.
 	UsualJobs []*UsualJob `protobuf:"bytes,70,rep,name=usual_jobs,json=usualJobs,proto3" json:"usual_jobs,omitempty"`
 	// The workers that are connected to the door. Only some Forwards repeat them.
-	WorkerKinds   []*WorkerKind `protobuf:"bytes,71,rep,name=worker_kinds,json=workerKinds,proto3" json:"worker_kinds,omitempty"`
+	WorkerKinds []*WorkerKind `protobuf:"bytes,71,rep,name=worker_kinds,json=workerKinds,proto3" json:"worker_kinds,omitempty"`
+	// The door understands Report.filters. One that did not would give a worker a deletion's job with nothing to delete.
+	SharesFilters bool `protobuf:"varint,1060,opt,name=shares_filters,json=sharesFilters,proto3" json:"shares_filters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -171,6 +173,13 @@ func (x *Forward) GetWorkerKinds() []*WorkerKind {
 		return x.WorkerKinds
 	}
 	return nil
+}
+
+func (x *Forward) GetSharesFilters() bool {
+	if x != nil {
+		return x.SharesFilters
+	}
+	return false
 }
 
 type WorkerKind struct {
@@ -383,7 +392,9 @@ type Report struct {
 	// The least echo_delay_ms of the doors that the leader has lately heard.
 	BestEchoDelayMs uint32 `protobuf:"varint,15,opt,name=best_echo_delay_ms,json=bestEchoDelayMs,proto3" json:"best_echo_delay_ms,omitempty"`
 	// Changes whenever what writers remember of the shard's tables may have become wrong. Never 0.
-	Epoch         uint64 `protobuf:"fixed64,90,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"fixed64,90,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The filters of the outcomes' jobs, each once. Only for a door that has said shares_filters.
+	Filters       []*v1.RowFilter `protobuf:"bytes,1060,rep,name=filters,proto3" json:"filters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -507,6 +518,13 @@ func (x *Report) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *Report) GetFilters() []*v1.RowFilter {
+	if x != nil {
+		return x.Filters
+	}
+	return nil
 }
 
 // Roughly how many jobs of a format could start now. Never 0.
@@ -641,20 +659,22 @@ type Outcome struct {
 	// A job's inputs are left out of the lease and given packed, to be expanded off the step loop.
 	Lease *v1.Lease `protobuf:"bytes,2,opt,name=lease,proto3" json:"lease,omitempty"`
 	// A string only so that it is shared and never copied. The generated code does not check for UTF-8.
-	PackedInputs string          `protobuf:"bytes,3,opt,name=packed_inputs,json=packedInputs,proto3" json:"packed_inputs,omitempty"`
-	TableId      uint64          `protobuf:"varint,4,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
-	Root         string          `protobuf:"bytes,5,opt,name=root,proto3" json:"root,omitempty"`
-	Verdict      *v1.Verdict     `protobuf:"bytes,6,opt,name=verdict,proto3" json:"verdict,omitempty"`
-	Refusal      *v1.Refusal     `protobuf:"bytes,7,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	Table        *v1.Table       `protobuf:"bytes,8,opt,name=table,proto3" json:"table,omitempty"`
-	Edition      *v1.Edition     `protobuf:"bytes,450,opt,name=edition,proto3" json:"edition,omitempty"`
-	Credential   *v1.Credential  `protobuf:"bytes,40,opt,name=credential,proto3" json:"credential,omitempty"`
-	Cluster      *ClusterRecord  `protobuf:"bytes,9,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Placement    *v1.Placement   `protobuf:"bytes,140,opt,name=placement,proto3" json:"placement,omitempty"`
-	Present      []bool          `protobuf:"varint,30,rep,packed,name=present,proto3" json:"present,omitempty"`
-	Job          uint64          `protobuf:"varint,31,opt,name=job,proto3" json:"job,omitempty"`
-	Deletion     *v1.Deletion    `protobuf:"bytes,350,opt,name=deletion,proto3" json:"deletion,omitempty"`
-	Erasure      *ErasureOutcome `protobuf:"bytes,700,opt,name=erasure,proto3" json:"erasure,omitempty"`
+	PackedInputs string `protobuf:"bytes,3,opt,name=packed_inputs,json=packedInputs,proto3" json:"packed_inputs,omitempty"`
+	// In a Report, these places in its filters stand for the deletes of the job's rewrite.
+	Filters    []uint32        `protobuf:"varint,1060,rep,packed,name=filters,proto3" json:"filters,omitempty"`
+	TableId    uint64          `protobuf:"varint,4,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	Root       string          `protobuf:"bytes,5,opt,name=root,proto3" json:"root,omitempty"`
+	Verdict    *v1.Verdict     `protobuf:"bytes,6,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	Refusal    *v1.Refusal     `protobuf:"bytes,7,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Table      *v1.Table       `protobuf:"bytes,8,opt,name=table,proto3" json:"table,omitempty"`
+	Edition    *v1.Edition     `protobuf:"bytes,450,opt,name=edition,proto3" json:"edition,omitempty"`
+	Credential *v1.Credential  `protobuf:"bytes,40,opt,name=credential,proto3" json:"credential,omitempty"`
+	Cluster    *ClusterRecord  `protobuf:"bytes,9,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Placement  *v1.Placement   `protobuf:"bytes,140,opt,name=placement,proto3" json:"placement,omitempty"`
+	Present    []bool          `protobuf:"varint,30,rep,packed,name=present,proto3" json:"present,omitempty"`
+	Job        uint64          `protobuf:"varint,31,opt,name=job,proto3" json:"job,omitempty"`
+	Deletion   *v1.Deletion    `protobuf:"bytes,350,opt,name=deletion,proto3" json:"deletion,omitempty"`
+	Erasure    *ErasureOutcome `protobuf:"bytes,700,opt,name=erasure,proto3" json:"erasure,omitempty"`
 	// Only part of the command was carried out, to keep its entry short. Send it again.
 	Unfinished bool `protobuf:"varint,60,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
 	// The table's totals still count the runs of a large drop. A read gives exact ones.
@@ -724,6 +744,13 @@ func (x *Outcome) GetPackedInputs() string {
 		return x.PackedInputs
 	}
 	return ""
+}
+
+func (x *Outcome) GetFilters() []uint32 {
+	if x != nil {
+		return x.Filters
+	}
+	return nil
 }
 
 func (x *Outcome) GetTableId() uint64 {
@@ -891,7 +918,7 @@ var File_internal_wire_peer_proto protoreflect.FileDescriptor
 
 const file_internal_wire_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/peer.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x1binternal/wire/erasure.proto\x1a\x17internal/wire/log.proto\x1a\x1ainternal/wire/record.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1binternal/wire/salvage.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1cproto/tamp/v1/deletion.proto\x1a\x1bproto/tamp/v1/iceberg.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x19proto/tamp/v1/table.proto\"\xb1\x03\n" +
+	"\x18internal/wire/peer.proto\x12\ttamp.wire\x1a\x1ainternal/wire/backup.proto\x1a\x19internal/wire/chain.proto\x1a\x1binternal/wire/erasure.proto\x1a\x17internal/wire/log.proto\x1a\x1ainternal/wire/record.proto\x1a\x1cinternal/wire/recovery.proto\x1a\x1binternal/wire/salvage.proto\x1a\x1aproto/tamp/v1/access.proto\x1a\x1cproto/tamp/v1/deletion.proto\x1a\x1bproto/tamp/v1/iceberg.proto\x1a\x19proto/tamp/v1/lease.proto\x1a\x1dproto/tamp/v1/placement.proto\x1a\x1bproto/tamp/v1/rewrite.proto\x1a\x19proto/tamp/v1/table.proto\"\xd9\x03\n" +
 	"\aForward\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04door\x18\x02 \x01(\x06R\x04door\x12\x17\n" +
@@ -907,7 +934,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\bshortage\x18Z \x01(\v2\x13.tamp.wire.ShortageR\bshortage\x122\n" +
 	"\n" +
 	"usual_jobs\x18F \x03(\v2\x13.tamp.wire.UsualJobR\tusualJobs\x128\n" +
-	"\fworker_kinds\x18G \x03(\v2\x15.tamp.wire.WorkerKindR\vworkerKinds\"\x87\x01\n" +
+	"\fworker_kinds\x18G \x03(\v2\x15.tamp.wire.WorkerKindR\vworkerKinds\x12&\n" +
+	"\x0eshares_filters\x18\xa4\b \x01(\bR\rsharesFilters\"\x87\x01\n" +
 	"\n" +
 	"WorkerKind\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12\x16\n" +
@@ -921,7 +949,7 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\vnanoseconds\x18\x02 \x01(\x03R\vnanoseconds\"N\n" +
 	"\bShortage\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12*\n" +
-	"\x11large_table_files\x18\x02 \x01(\x04R\x0flargeTableFiles\"\x82\x03\n" +
+	"\x11large_table_files\x18\x02 \x01(\x04R\x0flargeTableFiles\"\xb1\x03\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -937,7 +965,8 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"\astalled\x18\n" +
 	" \x01(\bR\astalled\x12+\n" +
 	"\x12best_echo_delay_ms\x18\x0f \x01(\rR\x0fbestEchoDelayMs\x12\x14\n" +
-	"\x05epoch\x18Z \x01(\x06R\x05epoch\"\x8b\x02\n" +
+	"\x05epoch\x18Z \x01(\x06R\x05epoch\x12-\n" +
+	"\afilters\x18\xa4\b \x03(\v2\x12.tamp.v1.RowFilterR\afilters\"\x8b\x02\n" +
 	"\x05Offer\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\tR\x06format\x12\x12\n" +
 	"\x04jobs\x18\x02 \x01(\rR\x04jobs\x12\x12\n" +
@@ -950,11 +979,12 @@ const file_internal_wire_peer_proto_rawDesc = "" +
 	"needs_cuts\x18\b \x01(\bR\tneedsCuts\x12\x1b\n" +
 	"\tusual_job\x18\t \x01(\x03R\busualJob\x12,\n" +
 	"\x12needs_memory_bytes\x18\n" +
-	" \x01(\x04R\x10needsMemoryBytes\"\x86\b\n" +
+	" \x01(\x04R\x10needsMemoryBytes\"\xa1\b\n" +
 	"\aOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x05lease\x18\x02 \x01(\v2\x0e.tamp.v1.LeaseR\x05lease\x12#\n" +
 	"\rpacked_inputs\x18\x03 \x01(\tR\fpackedInputs\x12\x19\n" +
+	"\afilters\x18\xa4\b \x03(\rR\afilters\x12\x19\n" +
 	"\btable_id\x18\x04 \x01(\x04R\atableId\x12\x12\n" +
 	"\x04root\x18\x05 \x01(\tR\x04root\x12*\n" +
 	"\averdict\x18\x06 \x01(\v2\x10.tamp.v1.VerdictR\averdict\x12*\n" +
@@ -1006,21 +1036,22 @@ var file_internal_wire_peer_proto_goTypes = []any{
 	(*Offer)(nil),          // 5: tamp.wire.Offer
 	(*Outcome)(nil),        // 6: tamp.wire.Outcome
 	(*Command)(nil),        // 7: tamp.wire.Command
-	(*v1.Lease)(nil),       // 8: tamp.v1.Lease
-	(*v1.Verdict)(nil),     // 9: tamp.v1.Verdict
-	(*v1.Refusal)(nil),     // 10: tamp.v1.Refusal
-	(*v1.Table)(nil),       // 11: tamp.v1.Table
-	(*v1.Edition)(nil),     // 12: tamp.v1.Edition
-	(*v1.Credential)(nil),  // 13: tamp.v1.Credential
-	(*ClusterRecord)(nil),  // 14: tamp.wire.ClusterRecord
-	(*v1.Placement)(nil),   // 15: tamp.v1.Placement
-	(*v1.Deletion)(nil),    // 16: tamp.v1.Deletion
-	(*ErasureOutcome)(nil), // 17: tamp.wire.ErasureOutcome
-	(*BackupHold)(nil),     // 18: tamp.wire.BackupHold
-	(*Chain)(nil),          // 19: tamp.wire.Chain
-	(*Recovery)(nil),       // 20: tamp.wire.Recovery
-	(*SalvageAnswer)(nil),  // 21: tamp.wire.SalvageAnswer
-	(*Earlier)(nil),        // 22: tamp.wire.Earlier
+	(*v1.RowFilter)(nil),   // 8: tamp.v1.RowFilter
+	(*v1.Lease)(nil),       // 9: tamp.v1.Lease
+	(*v1.Verdict)(nil),     // 10: tamp.v1.Verdict
+	(*v1.Refusal)(nil),     // 11: tamp.v1.Refusal
+	(*v1.Table)(nil),       // 12: tamp.v1.Table
+	(*v1.Edition)(nil),     // 13: tamp.v1.Edition
+	(*v1.Credential)(nil),  // 14: tamp.v1.Credential
+	(*ClusterRecord)(nil),  // 15: tamp.wire.ClusterRecord
+	(*v1.Placement)(nil),   // 16: tamp.v1.Placement
+	(*v1.Deletion)(nil),    // 17: tamp.v1.Deletion
+	(*ErasureOutcome)(nil), // 18: tamp.wire.ErasureOutcome
+	(*BackupHold)(nil),     // 19: tamp.wire.BackupHold
+	(*Chain)(nil),          // 20: tamp.wire.Chain
+	(*Recovery)(nil),       // 21: tamp.wire.Recovery
+	(*SalvageAnswer)(nil),  // 22: tamp.wire.SalvageAnswer
+	(*Earlier)(nil),        // 23: tamp.wire.Earlier
 }
 var file_internal_wire_peer_proto_depIdxs = []int32{
 	7,  // 0: tamp.wire.Forward.commands:type_name -> tamp.wire.Command
@@ -1029,27 +1060,28 @@ var file_internal_wire_peer_proto_depIdxs = []int32{
 	1,  // 3: tamp.wire.Forward.worker_kinds:type_name -> tamp.wire.WorkerKind
 	6,  // 4: tamp.wire.Report.outcomes:type_name -> tamp.wire.Outcome
 	5,  // 5: tamp.wire.Report.offers:type_name -> tamp.wire.Offer
-	8,  // 6: tamp.wire.Outcome.lease:type_name -> tamp.v1.Lease
-	9,  // 7: tamp.wire.Outcome.verdict:type_name -> tamp.v1.Verdict
-	10, // 8: tamp.wire.Outcome.refusal:type_name -> tamp.v1.Refusal
-	11, // 9: tamp.wire.Outcome.table:type_name -> tamp.v1.Table
-	12, // 10: tamp.wire.Outcome.edition:type_name -> tamp.v1.Edition
-	13, // 11: tamp.wire.Outcome.credential:type_name -> tamp.v1.Credential
-	14, // 12: tamp.wire.Outcome.cluster:type_name -> tamp.wire.ClusterRecord
-	15, // 13: tamp.wire.Outcome.placement:type_name -> tamp.v1.Placement
-	16, // 14: tamp.wire.Outcome.deletion:type_name -> tamp.v1.Deletion
-	17, // 15: tamp.wire.Outcome.erasure:type_name -> tamp.wire.ErasureOutcome
-	18, // 16: tamp.wire.Outcome.backup:type_name -> tamp.wire.BackupHold
-	18, // 17: tamp.wire.Outcome.tags:type_name -> tamp.wire.BackupHold
-	19, // 18: tamp.wire.Outcome.chain:type_name -> tamp.wire.Chain
-	20, // 19: tamp.wire.Outcome.recovery:type_name -> tamp.wire.Recovery
-	21, // 20: tamp.wire.Outcome.salvage:type_name -> tamp.wire.SalvageAnswer
-	22, // 21: tamp.wire.Outcome.earlier:type_name -> tamp.wire.Earlier
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	8,  // 6: tamp.wire.Report.filters:type_name -> tamp.v1.RowFilter
+	9,  // 7: tamp.wire.Outcome.lease:type_name -> tamp.v1.Lease
+	10, // 8: tamp.wire.Outcome.verdict:type_name -> tamp.v1.Verdict
+	11, // 9: tamp.wire.Outcome.refusal:type_name -> tamp.v1.Refusal
+	12, // 10: tamp.wire.Outcome.table:type_name -> tamp.v1.Table
+	13, // 11: tamp.wire.Outcome.edition:type_name -> tamp.v1.Edition
+	14, // 12: tamp.wire.Outcome.credential:type_name -> tamp.v1.Credential
+	15, // 13: tamp.wire.Outcome.cluster:type_name -> tamp.wire.ClusterRecord
+	16, // 14: tamp.wire.Outcome.placement:type_name -> tamp.v1.Placement
+	17, // 15: tamp.wire.Outcome.deletion:type_name -> tamp.v1.Deletion
+	18, // 16: tamp.wire.Outcome.erasure:type_name -> tamp.wire.ErasureOutcome
+	19, // 17: tamp.wire.Outcome.backup:type_name -> tamp.wire.BackupHold
+	19, // 18: tamp.wire.Outcome.tags:type_name -> tamp.wire.BackupHold
+	20, // 19: tamp.wire.Outcome.chain:type_name -> tamp.wire.Chain
+	21, // 20: tamp.wire.Outcome.recovery:type_name -> tamp.wire.Recovery
+	22, // 21: tamp.wire.Outcome.salvage:type_name -> tamp.wire.SalvageAnswer
+	23, // 22: tamp.wire.Outcome.earlier:type_name -> tamp.wire.Earlier
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_peer_proto_init() }

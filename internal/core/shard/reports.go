@@ -15,18 +15,21 @@ const (
 	maxLag = time.Second
 	// A report ends once it has this many bytes of outcomes.
 	maxReportBytes = 1 << 20
+	// Shared filters count with this part of their size. Otherwise one table's would fill a report, and each job would take another.
+	sharedFilterDiscount = 4
 )
 
 // A doorLink is the leader's end of its exchange with one member's door.
 type doorLink struct {
 	member uint64
 	// From the door's latest Forward.
-	door, number uint64
-	echoMs       int64
-	reach        uint32
-	echoDelayMs  uint32
-	heardAt      time.Duration
-	shortage     *wire.Shortage
+	door, number  uint64
+	echoMs        int64
+	reach         uint32
+	echoDelayMs   uint32
+	heardAt       time.Duration
+	shortage      *wire.Shortage
+	sharesFilters bool
 
 	pending      idset.Set // The door's requests that have no outcome yet, so that a resend is not queued again.
 	replies      []wire.Reply
@@ -65,6 +68,7 @@ func (l *leader) accept(from uint64, f *wire.Forward) *doorLink {
 	}
 	link.number, link.echoMs, link.echoDelayMs = f.GetNumber(), f.GetSentMs(), f.GetEchoDelayMs()
 	link.reach, link.heardAt, link.shortage = f.GetReach(), l.now, f.GetShortage()
+	link.sharesFilters = f.GetSharesFilters()
 	return link
 }
 
@@ -127,7 +131,7 @@ func (l *leader) report() (more bool) {
 				Offers: offers, BestReach: bestReach, LagMs: uint32(l.lag.Milliseconds()),
 				Stalled: l.entryTicks >= slowEntryTicks, BestEchoDelayMs: bestEchoDelayMs,
 			}
-			rest = fill(report, rest)
+			rest = link.fill(report, rest)
 			l.env.Report(link.member, report)
 		}
 		clear(link.replies)
@@ -159,9 +163,13 @@ func hasNewFormat(offers, before []*wire.Offer) bool {
 }
 
 // fill adds the first of some replies to a report, and returns the rest.
-func fill(report *wire.Report, replies []wire.Reply) []wire.Reply {
+func (link *doorLink) fill(report *wire.Report, replies []wire.Reply) []wire.Reply {
 	report.Committed = make([]uint64, 0, 2*min(len(replies), entryLimit.Items))
+	var filters wire.FilterPlaces
 	for bytes := 0; len(replies) > 0 && bytes < maxReportBytes; replies = replies[1:] {
+		if link.sharesFilters {
+			bytes += filters.Share(report, replies[0].Outcome) / sharedFilterDiscount
+		}
 		bytes += report.Add(replies[0])
 	}
 	return replies

@@ -36,6 +36,9 @@ func (d *Parcels) UnmarshalVT(b []byte) error {
 		case shardMessages:
 			s.err = d.shardMessage(s.bytes(), &block[0])
 			p.ShardMessages, block = append(p.ShardMessages, &block[0].ShardMessage), block[1:]
+		case 5<<3 | delimited:
+			r := &wire.Report{}
+			p.Reports, s.err = append(p.Reports, r), decodeFiltersOf(s.bytes(), r, 1060<<3|delimited, &r.Filters)
 		case 151<<3 | delimited:
 			d.piece = append(d.piece[:0], s.bytes()...)
 			p.Piece = d.piece

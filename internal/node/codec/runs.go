@@ -1,7 +1,6 @@
 package codec
 
 import (
-	"bytes"
 	"slices"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -25,13 +24,29 @@ func decodeLease(b []byte, lease *tampv1.Lease) error {
 	s := scanner{message: b}
 	for s.next() {
 		if s.tag == 5<<3|delimited {
-			job := made(&lease.Job)
-			s.err = new(runDecoder).runsOf(bytes.Clone(s.bytes()), job, 3<<3|delimited, &job.Inputs)
+			s.err = decodeJob(s.bytes(), made(&lease.Job))
 		} else {
 			s.err = lease.UnmarshalVT(s.field())
 		}
 	}
 	return s.err
+}
+
+// decodeJob copies only what is not the job's rewrite, since its runs keep the copy.
+func decodeJob(b []byte, job *tampv1.Job) error {
+	var rest []byte
+	s, from := scanner{message: b}, 0
+	for s.next() {
+		if s.tag == 350<<3|delimited {
+			rewrite := made(&job.Rewrite)
+			s.err = decodeFiltersOf(s.bytes(), rewrite, 1<<3|delimited, &rewrite.Deletes)
+			rest, from = append(rest, b[from:s.start]...), s.end
+		}
+	}
+	if s.err != nil {
+		return s.err
+	}
+	return new(runDecoder).runsOf(append(rest, b[from:]...), job, 3<<3|delimited, &job.Inputs)
 }
 
 // A runDecoder makes runs and files in a few blocks. Their strings and keys are parts of the encoded message, so

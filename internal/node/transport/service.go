@@ -163,6 +163,11 @@ func (s *Service) receive(t *Transport, caller *wire.Greeting, stream wire.Peer_
 		if err != nil {
 			return err
 		}
+		for _, report := range parcel.GetReports() {
+			if !report.RestoreFilters() {
+				return status.Error(codes.InvalidArgument, "a job names a filter that its report lacks")
+			}
+		}
 		in.mu.Lock()
 		if !in.ended && parcel != nil {
 			s.receiver.Deliver(caller.From, parcel)

@@ -33,6 +33,8 @@ type far struct {
 	peers    *Transport
 	ids      chan uint64
 	snapshot []byte
+	// saw, if set, is shown each parcel first.
+	saw func(*wire.Parcel)
 }
 
 func (f *far) Transport() *Transport { return f.peers }
@@ -44,6 +46,9 @@ func (f *far) Founding(uint64) *wire.Founding { return nil }
 func (f *far) expect(process uint64) { f.peers.peer(1).admission.admitted.Store(process) }
 
 func (f *far) Deliver(_ uint64, parcel *wire.Parcel) {
+	if f.saw != nil {
+		f.saw(parcel)
+	}
 	for _, forward := range parcel.Forwards {
 		f.ids <- forward.Ids[0]
 	}
