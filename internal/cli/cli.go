@@ -16,6 +16,7 @@ import (
 
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/dev/local"
+	_ "github.com/quarrystone/tamp/internal/heap/threadstack" // So that threads do not fill a limit on data.
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
 

@@ -53,6 +53,7 @@ func (c *serverCmd) Run(ctx context.Context, out *console) (err error) {
 	}
 	heap.UseHugePages()
 	defer heap.Tune(heap.CoordinatorGrowthBytes)()
+	defer heap.Cap(heap.Usable() / 16 * 15)() // The rest is for what Go does not count, such as the program itself.
 	defer procs.FitCoordinator()()
 	config := server.Config{
 		Listen:   c.Listen,

@@ -82,6 +82,7 @@ func (h *logHost) open(identity *wire.Identity) (boots []replica.Boot, err error
 	n := h.node
 	cfg := logstore.LogConfig{
 		Shards: identity.Genesis.Shards, Marker: n.markers.Marker(identity, n.folder), Lone: identity.Genesis.Replicas == 1, SegmentBytes: n.cfg.segmentBytes,
+		TailBytes: n.MemoryBytes() / logTailShare,
 	}
 	h.log, boots, err = n.folder.OpenLog(cfg)
 	if !errors.Is(err, logstore.ErrCorrupt) {

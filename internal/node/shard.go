@@ -112,7 +112,9 @@ func newShardHost(n *Node, m *member, id uint32, p *tampv1.Placement) *shardHost
 // start loads the shard. It takes turns from then on.
 func (h *shardHost) start(boot replica.Boot) {
 	n := h.node
+	n.starting <- struct{}{}
 	boot, err := h.load(boot)
+	<-n.starting
 	if err != nil {
 		n.fail(fmt.Errorf("shard %d cannot start: %w", h.id, err))
 		return

@@ -34,7 +34,7 @@ type Config struct {
 	Reading func() (ended func())
 	// Mendable lets Open take a missing file for a damaged one, in place of failing.
 	Mendable bool
-	// SegmentBytes is for tests. Zero means segment.DefaultBytes.
+	// SegmentBytes is for tests. Zero leaves it to the Pool.
 	SegmentBytes int
 }
 
@@ -80,17 +80,17 @@ func (d *Dir) path(id segment.ID) string { return d.cfg.FS.PathJoin(d.cfg.Path, 
 
 // Next implements segment.Store.
 func (d *Dir) Next() (segment.ID, int) {
-	return segment.ID(rand.Uint64() | 1), cmp.Or(d.cfg.SegmentBytes, segment.DefaultBytes)
+	return segment.ID(rand.Uint64() | 1), cmp.Or(d.cfg.SegmentBytes, int(d.pool.segmentBytes.Load()))
 }
 
 // Congested implements segment.Store.
-func (d *Dir) Congested() bool { return d.pool.unwritten.Load() > congestedBytes }
+func (d *Dir) Congested() bool { return d.pool.unwritten.Load() > d.pool.congestedBytes.Load() }
 
 // Create implements segment.Store. It waits only for a caller that has long ignored Congested, as a migration does.
 func (d *Dir) Create(info segment.Info, data []byte) segment.File {
 	unwritten := d.pool.unwritten.Add(int64(len(data)))
 	h, w := d.add(info, data, func() { d.pool.unwritten.Add(-int64(len(data))) })
-	if unwritten > 2*congestedBytes {
+	if unwritten > 2*d.pool.congestedBytes.Load() {
 		<-w.done
 	}
 	return h

@@ -831,6 +831,7 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 - [New format options added names that rows could not](options-added-names-that-rows-could-not.md)
 - [`--plain-files` named files before their sync](plain-files-were-named-before-their-sync.md)
 - [Producers filled the memory, and coordinators died again at each start](producers-filled-the-memory.md)
+- [Coordinators of 1 GiB ran out of memory on a machine with many cores](small-coordinators-ran-out-of-memory.md)
 - [pyiceberg could not stage a table by the day](pyiceberg-could-not-stage-a-table-by-the-day.md)
 - [Python believed a false count of nulls](python-believed-a-false-count-of-nulls.md)
 - [Python could not write 10 to 32 MiB to a store with its own authority](python-could-not-write-middle-sized-files-with-tls.md)
@@ -858,4 +859,4 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 - [The safe defaults were a mark that could be lacked or lost](the-safe-defaults-were-a-mark-that-could-be-lacked-or-lost.md)
 - [Two files that outgrew a worker's disk were rewritten for ever](two-files-were-rewritten-for-ever.md)
 - [Writes were acknowledged for hours, and saved nowhere](writes-were-acknowledged-for-hours-and-saved-nowhere.md)
-- [Large deletions travel in each lease, and fill a coordinator's memory](large-deletions-travel-in-each-lease.md)
+- [Large deletions travelled in each lease, and filled a coordinator's memory](large-deletions-travel-in-each-lease.md)

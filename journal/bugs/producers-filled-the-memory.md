@@ -4,7 +4,7 @@
 
 **Cause.** A table's producers never left memory, and the catalog counted 2 KiB for a table whatever it had. An idle table kept them a second time in its packed header. After a cold start, the way back to the epoch's start copied all of a table's producers at its first change.
 
-**Fix.** From level 6, producers that take over 4 KiB count as unsaved memory, and sweeps and checkpoints move them into [a tree of small pages](../../internal/core/nametree/nametree.go). A header has only the tree's root. The way back notes each producer when it changes. The same load then leaves each node at 590 MiB.
+**Fix.** From level 6, producers that take over 4 KiB count as unsaved memory, and sweeps and checkpoints move them into [a tree of small pages](../../internal/core/nametree/nametree.go). A header has only the tree's root. The way back notes each producer when it changes. The same load then left each node at 590 MiB on 4 cores. On 32 they still died, [for other causes](small-coordinators-ran-out-of-memory.md).
 
 | Option | Outcome |
 | --- | --- |

@@ -49,19 +49,27 @@ func (l *ingestLog) add(in *wire.Ingest) {
 
 // dropThrough forgets the ingests up to a count.
 func (l *ingestLog) dropThrough(count uint64) {
-	l.unspill(count)
+	l.dropSpilled(count)
 	for len(l.chunks) > 0 && l.chunks[0].lastCount <= count {
 		l.bytes -= len(l.chunks[0].data)
 		l.chunks[0], l.chunks = ingestChunk{}, l.chunks[1:]
 	}
-	for len(l.chunks) > 0 {
+	if len(l.chunks) > 0 {
 		first := &l.chunks[0]
-		size, n := binary.Uvarint(first.data[1:])
-		end := 1 + n + int(size)
-		if unpackIngests(first.data[:end])[0].Count > count {
-			return
+		dropped := bytesThrough(first.data, count)
+		l.bytes, first.data = l.bytes-dropped, first.data[dropped:]
+	}
+}
+
+// bytesThrough returns the size of the ingests up to a count, among some that end with a later one.
+func bytesThrough(data []byte, count uint64) (bytes int) {
+	for {
+		size, n := binary.Uvarint(data[bytes+1:])
+		end := bytes + 1 + n + int(size)
+		if unpackIngests(data[bytes:end])[0].Count > count {
+			return bytes
 		}
-		l.bytes, first.data = l.bytes-end, first.data[end:]
+		bytes = end
 	}
 }
 
@@ -69,7 +77,7 @@ func (l *ingestLog) digest() uint64 { return l.sum().Sum64() }
 
 func (l *ingestLog) unpacked() (all ingestList) {
 	for _, s := range l.spilled {
-		all = append(all, unpackIngests(s.Read())...)
+		all = append(all, unpackIngests(s.read())...)
 	}
 	for _, chunk := range l.chunks {
 		all = append(all, unpackIngests(chunk.data)...)
@@ -118,8 +126,8 @@ func (s savedIngests) MarshalToSizedBufferVT(b []byte) (int, error) {
 		copy(b[len(b)-n:], chunk.data)
 	}
 	for _, spill := range slices.Backward(s.spilled) {
-		n += int(spill.Bytes)
-		copy(b[len(b)-n:], spill.Read())
+		n += spill.size()
+		copy(b[len(b)-n:], spill.read())
 	}
 	return n, err
 }
@@ -128,7 +136,7 @@ func (s savedIngests) MarshalToSizedBufferVT(b []byte) (int, error) {
 func (s savedIngests) write(w *snapshotWriter) {
 	w.length(s.SizeVT())
 	for _, spill := range s.spilled {
-		w.count(w.out.Write(spill.Read()))
+		w.count(w.out.Write(spill.read()))
 	}
 	for _, chunk := range s.chunks {
 		w.count(w.out.Write(chunk.data))

@@ -9,7 +9,8 @@ import (
 	"github.com/quarrystone/tamp/internal/core/segment"
 )
 
-// While the store is down, a replica moves its unsettled ingests to the disk. That is its own affair: snapshots still have them whole.
+// While the store is down, or if they take too much memory, a replica moves its unsettled ingests to the disk.
+// That is its own affair: snapshots still have them whole.
 
 // Fewer bytes are not worth a file.
 const leastSpillBytes = 256 << 10
@@ -17,7 +18,12 @@ const leastSpillBytes = 256 << 10
 type spilledIngests struct {
 	pager.Spill
 	lastCount uint64
+	// The file's first so many bytes have ingests that are forgotten.
+	dropped int
 }
+
+func (s spilledIngests) size() int    { return int(s.Bytes) - s.dropped }
+func (s spilledIngests) read() []byte { return s.Read()[s.dropped:] }
 
 // SpillIngests keeps the unsettled ingests that are in memory within half of a budget.
 func (st *Storage) SpillIngests(budget uint64) {
@@ -31,13 +37,13 @@ func (st *Storage) SpillIngests(budget uint64) {
 		data = append(data, chunk.data...)
 	}
 	l.spilledSum = *l.sum()
-	l.spilled, l.chunks = append(slices.Clip(l.spilled), spilledIngests{st.pager.Spill(data), l.chunks[len(l.chunks)-1].lastCount}), nil
+	l.spilled, l.chunks = append(slices.Clip(l.spilled), spilledIngests{Spill: st.pager.Spill(data), lastCount: l.chunks[len(l.chunks)-1].lastCount}), nil
 }
 
-// SpilledBytes returns the size of the files that SpillIngests has made, and that are still needed.
+// SpilledBytes returns the size of the ingests that SpillIngests has put in files, and that are still needed.
 func (hist *shardHistory) SpilledBytes() (bytes uint64) {
 	for _, s := range unsettled.of(hist.parts).ingests.spilled {
-		bytes += uint64(s.Bytes)
+		bytes += uint64(s.size())
 	}
 	return bytes
 }
@@ -59,15 +65,20 @@ func (l *ingestLog) sum() *xxhash.Digest {
 	return d
 }
 
-// unspill drops the files that end by a count, and reads the others back.
-func (l *ingestLog) unspill(count uint64) {
-	var read []ingestChunk
+// dropSpilled forgets the spilled ingests up to a count. It has only one file in memory at a time.
+func (l *ingestLog) dropSpilled(count uint64) {
+	var kept []spilledIngests
+	l.spilledSum.Reset()
 	for _, s := range l.spilled {
 		if s.lastCount <= count {
-			l.bytes -= int(s.Bytes)
-		} else {
-			read = append(read, ingestChunk{s.Read(), s.lastCount})
+			l.bytes -= s.size()
+			continue
 		}
+		data := s.read()
+		dropped := bytesThrough(data, count)
+		_, _ = l.spilledSum.Write(data[dropped:]) // It cannot fail.
+		s.dropped, l.bytes = s.dropped+dropped, l.bytes-dropped
+		kept = append(kept, s)
 	}
-	l.spilled, l.chunks = nil, slices.Insert(l.chunks, 0, read...)
+	l.spilled = kept
 }

@@ -81,7 +81,12 @@ func TestUnsettledIngestsKeepWithinTheCatalogsBudget(t *testing.T) {
 	onBoth(ingest)
 	onBoth(func(c *backedUp) { ingest(c); c.do(c.cutNext()); ingest(c) })
 	onBoth(func(c *backedUp) { c.Apply(ingestOf(c.Catalog, 1, 1, 0)) })
-	if onBoth(func(c *backedUp) { c.settle() }); spilling.Storage().SpilledBytes() == 0 {
+	settle := func(c *backedUp) {
+		if c.settle(); c == spilling && len(unsettled.of(c.state.parts).ingests.chunks) > 1 {
+			t.Error("a link has brought the later ingests back into memory")
+		}
+	}
+	if onBoth(settle); spilling.Storage().SpilledBytes() == 0 {
 		t.Error("nothing is on the disk")
 	}
 	if onBoth((*backedUp).ship); spilling.Storage().SpilledBytes() != 0 {

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/segment"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -110,5 +112,26 @@ func TestAStepTriesTheNeedsOfFewWideReplacements(t *testing.T) {
 	}
 	for _, id := range ids {
 		wantCommitted(t, l.await(t, id, 0))
+	}
+}
+
+func TestUnsettledIngestsLeaveMemoryBeforeAnOutageIsKnown(t *testing.T) {
+	const budget = 1 << 20
+	s := &Shard{}
+	s.State = &State{catalog: catalog.New(0, 1, &tampv1.Settings{Store: &tampv1.Store{Endpoint: "http://store.invalid"}})}
+	s.catalog.Storage().UseDisk(segment.NewWriter(segment.NewMemory()))
+	s.SetBudget(budget)
+	apply := func(cmd *wire.Command) *wire.Outcome {
+		return s.catalog.Apply(&wire.Entry{Commands: []*wire.Command{cmd}})[0]
+	}
+	apply(&wire.Command{Op: &wire.Command_CreateTable{CreateTable: &tampv1.CreateTableRequest{Spec: &tampv1.TableSpec{Name: "t", Format: "f"}}}})
+	for ingests := 1; ingests <= 1000; ingests++ {
+		run := &tampv1.Run{Files: []*tampv1.File{{Bytes: 1, Rows: 1, Blob: make([]byte, 4000)}}}
+		wantCommitted(t, apply(commitRuns(apply(beginIngest("t")), &tampv1.CommitRequest{Runs: []*tampv1.Run{run}})))
+		s.spillIngests()
+		spilled := int(s.catalog.Storage().SpilledBytes())
+		if all := ingests * 4000; all-spilled > 2*budget || all < budget && spilled > 0 {
+			t.Fatalf("of %d bytes, %d are on the disk", all, spilled)
+		}
 	}
 }

@@ -18,6 +18,8 @@ const (
 	itemsPerLoad = 8
 	// A shard that has ingests settles a link sooner than this, unless the store is down.
 	outageAfter = 10 * time.Second
+	// Until then, its unsettled ingests may take this many times the memory that they may in an outage.
+	budgetsBeforeOutage = 4
 )
 
 // paging is a replica's part in keeping its catalog on disk.
@@ -77,16 +79,19 @@ func (s *Shard) tickPaging() {
 		s.catalog.Storage().ShedIdle()
 	}
 	s.catalog.Storage().KeepWithin(p.budget)
-	s.spillInAnOutage()
+	s.spillIngests()
 }
 
-// spillInAnOutage leaves alone the ingests that the next link will soon settle.
-func (s *Shard) spillInAnOutage() {
+// spillIngests leaves alone those that the next link will soon settle, unless they take too much memory.
+func (s *Shard) spillIngests() {
 	p := &s.paging
 	if settled := s.catalog.Reader().Chain().GetSettled(); settled != p.settled {
 		p.settled, p.settledAt = settled, s.now
-	} else if s.now-p.settledAt >= outageAfter {
+	}
+	if s.now-p.settledAt >= outageAfter {
 		s.catalog.Storage().SpillIngests(p.budget)
+	} else {
+		s.catalog.Storage().SpillIngests(budgetsBeforeOutage * p.budget)
 	}
 }
 

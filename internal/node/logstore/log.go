@@ -45,6 +45,8 @@ type LogConfig struct {
 	Lone bool
 	// SegmentBytes is the size at which a segment is full. Zero suits it to the disk.
 	SegmentBytes uint64
+	// TailBytes, unless 0, lowers how much committed log all shards together may have before Tidy asks for snapshots.
+	TailBytes uint64
 }
 
 // A Write is a replica's write, with its shard.

@@ -222,6 +222,10 @@ func TestTheShardsWithTheLongestTailsSaveSnapshotsOnceTheNodeIsOverItsBudget(t *
 	if due, err := log.Tidy(false); err != nil || !slices.Equal(due, []uint32{1}) {
 		t.Errorf("over the budget: %v, %v", due, err)
 	}
+	log.cfg.TailBytes = 3 * smallLog.SegmentBytes
+	if due, err := log.Tidy(false); err != nil || !slices.Equal(due, []uint32{1, 2}) {
+		t.Errorf("with little memory: %v, %v", due, err)
+	}
 	if got := log.LargestShard(); got != 5*smallLog.SegmentBytes+entryOverhead {
 		t.Errorf("the largest shard has %d bytes", got)
 	}

@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/quarrystone/tamp/internal/wire"
@@ -13,7 +14,7 @@ import (
 // So what tidying writes stays in proportion to what is logged.
 const slackSegments = 4
 
-// tailSegments is the budget of addLargestTails: 128 MiB, unless the disk is small.
+// tailSegments is the budget of addLargestTails: 128 MiB, unless the disk or the memory is small.
 const tailSegments = 8
 
 // Tidy frees what it can. It returns the shards that should save a snapshot, to free more later. Call it about once a second.
@@ -82,7 +83,8 @@ func (l *Log) addLargestTails(snapshot []uint32) []uint32 {
 		}
 		total += excess[i]
 	}
-	for total > tailSegments*l.cfg.SegmentBytes {
+	usual := tailSegments * l.cfg.SegmentBytes
+	for total > min(cmp.Or(l.cfg.TailBytes, usual), usual) {
 		largest := slices.Index(excess, slices.Max(excess))
 		snapshot, total = append(snapshot, uint32(largest)), total-excess[largest]
 		excess[largest] = 0
