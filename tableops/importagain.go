@@ -11,8 +11,6 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/quarrystone/tamp/format/parquet"
 	"github.com/quarrystone/tamp/internal/core/rules"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -25,7 +23,9 @@ import (
 
 // earlierCopies has one folder's, by their originals' paths. An original has one for each try, of which at most one is imported.
 type earlierCopies struct {
-	tries map[string][]s3store.Entry
+	// mayExist is false if the table has never changed.
+	mayExist bool
+	tries    map[string][]s3store.Entry
 	// gone has the originals that are no longer in the folder.
 	gone []string
 	// inherited has the listed copies that were made for another table, of which this is a clone or an export.
@@ -34,7 +34,7 @@ type earlierCopies struct {
 
 // findEarlierCopies takes the folder's objects.
 func (r *folderReader) findEarlierCopies(ctx context.Context, objects []s3store.Entry) (earlierCopies, error) {
-	e := earlierCopies{tries: map[string][]s3store.Entry{}, inherited: map[string]string{}}
+	e := earlierCopies{mayExist: true, tries: map[string][]s3store.Entry{}, inherited: map[string]string{}}
 	note := func(object s3store.Entry) (original string) {
 		original, isCopy := rules.OriginalOfCopy(object.Path)
 		if !isCopy || !strings.HasPrefix(original, r.folder()) || strings.HasSuffix(original, receiptSuffix) {
@@ -102,7 +102,7 @@ func (r *folderReader) runOfEarlierCopy(ctx context.Context, now completedFile, 
 // The manual advises deleting the originals, so one that is gone proves nothing. If its keys lie apart from the new files',
 // no row can be doubled, and this only returns its path. The receiver may be nil.
 func (c *copies) checkOverwrites(ctx context.Context, conn *connection, t *importing) (apart []string, err error) {
-	if c == nil || len(c.earlier.gone) == 0 {
+	if c == nil || !c.earlier.mayExist || len(t.fresh) == 0 {
 		return nil, nil
 	}
 	store, err := conn.openStore()
@@ -110,39 +110,50 @@ func (c *copies) checkOverwrites(ctx context.Context, conn *connection, t *impor
 		return nil, err
 	}
 	defer store.Close()
-	fresh, gone := partitionedRuns{map[string][]*tampv1.Run{}, map[string][]*tampv1.Run{}}, slices.Clone(c.earlier.gone)
-	for _, encoded := range t.fresh {
-		run := encoded.Decode()
-		fresh.add(originalOf(c.folder, run.Files[0].Path), run)
+	var fresh []*tampv1.Run
+	byPartition, gone := partitionedRuns{map[string][]*tampv1.Run{}, map[string][]*tampv1.Run{}}, slices.Clone(c.earlier.gone)
+	for i, encoded := range t.fresh {
+		fresh = append(fresh, encoded.Decode())
+		byPartition.add(originalOf(c.folder, fresh[i].Files[0].Path), fresh[i])
 	}
 	from, table := newInspector(store, t.spec), &tampv1.Table{Id: t.id, Spec: t.spec}
-	group, checking := errgroup.WithContext(ctx)
-	group.SetLimit(parallelInspections)
-	for i, original := range gone {
-		group.Go(func() error {
-			beside := fresh.beside(original)
-			if len(beside) == 0 {
-				gone[i] = ""
-				return nil
-			}
-			if imported, err := isPathImported(checking, conn, table, beside[0], c.folder+original); !imported {
-				gone[i] = ""
-				return err
-			}
-			old, err := c.keysOfEarlier(checking, from, original)
-			if err != nil {
-				return err
-			}
-			for _, run := range beside {
-				if f := run.Files[0]; old == nil || bytes.Compare(f.MinKey, old.MaxKey) <= 0 && bytes.Compare(old.MinKey, f.MaxKey) <= 0 {
-					return markf(ErrMayBeOverwritten, "%q has left the folder since the table took its rows, and the new file %q may have them again", original, originalOf(c.folder, f.Path))
-				}
-			}
+	err = forEach(ctx, c.earlier.gone, parallelInspections, func(ctx context.Context, i int, original string) error {
+		beside := byPartition.beside(original)
+		if len(beside) == 0 {
+			gone[i] = ""
 			return nil
-		})
+		}
+		if imported, err := isPathImported(ctx, conn, table, beside[0], c.folder+original); !imported {
+			gone[i] = ""
+			return err
+		}
+		old, err := c.keysOfEarlier(ctx, from, original)
+		if err != nil {
+			return err
+		}
+		for _, run := range beside {
+			if f := run.Files[0]; old == nil || mayShareKeys(f, old) {
+				return errMayBeAgain(original, originalOf(c.folder, f.Path))
+			}
+		}
+		return nil
+	})
+	rows := rowComparer{c, conn, t, from}
+	if err == nil {
+		err = rows.checkMovedRows(ctx, fresh)
 	}
-	err = group.Wait()
+	if err == nil {
+		err = rows.checkMergedRows(ctx, fresh)
+	}
 	return slices.DeleteFunc(gone, func(original string) bool { return original == "" }), err
+}
+
+func mayShareKeys(a, b *tampv1.File) bool {
+	return bytes.Compare(a.MinKey, b.MaxKey) <= 0 && bytes.Compare(b.MinKey, a.MaxKey) <= 0
+}
+
+func errMayBeAgain(gone, fresh string) error {
+	return markf(ErrMayBeOverwritten, "%q has left the folder since the table took its rows, and the new file %q may have them again", gone, fresh)
 }
 
 // partitionedRuns finds the files that could have another's rows. Only the folders named name=value tell rows apart. So

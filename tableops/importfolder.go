@@ -35,7 +35,7 @@ type Folder struct {
 	// its rows a column, as in Hive, and the table gets a copy of the file that has it.
 	IgnorePathColumns bool
 	// OriginalsDeleted says that the originals of earlier copies have left the folder because they were deleted, and not overwritten
-	// by its new files. Without it, an import fails with [ErrMayBeOverwritten] if those may share keys.
+	// by its new files. Without it, an import fails with [ErrMayBeOverwritten] if those may have their rows.
 	OriginalsDeleted bool
 
 	refusesCopies bool
@@ -159,7 +159,7 @@ func (r *folderReader) runOfAny(ctx context.Context, object s3store.Entry) (run 
 		return nil, nil
 	case path.Ext(object.Path) == "" && !parquet.EndsAsParquet(data, object.Bytes):
 		return nil, errors.New("it is not a plain .parquet file. " + strangerAdvice)
-	case parquet.IsIcebergs(data, object.Bytes):
+	case isIcebergs(object, data):
 		return nil, ownedBy("an Iceberg table", object.Path)
 	}
 	o, needsCopy := r.copies.originalAt(object.Path)

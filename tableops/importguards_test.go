@@ -144,7 +144,12 @@ func TestAFolderIsImportedOnceIntoATableThatHasAnothersCopiesOfIt(t *testing.T) 
 		Table: heir, Id: must(cluster.Client.GetTable(ctx, heir)).Id, Runs: []*tampv1.Run{{Partition: run.Partition, Files: []*tampv1.File{inherited}}},
 	}))
 	storeRows(prefix+"day=2/0.parquet", keyed[string]{2, "b"})
-	_, err := cluster.Import(ctx, tableops.ImportOptions{Folder: &tableops.Folder{Prefix: prefix, Table: heir}})
+	again := tableops.ImportOptions{Folder: &tableops.Folder{Prefix: prefix, Table: heir}}
+	if report := must(cluster.Import(ctx, again)); report.Files != 1 || report.FilesBefore != 1 {
+		t.Errorf("the import gives %+v, though only day=2 is new", report)
+	}
+	again.Folder.IgnorePathColumns = true
+	_, err := cluster.Import(ctx, again)
 	wantError(t, err, "its rows were already imported")
 }
 

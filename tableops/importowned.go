@@ -81,6 +81,19 @@ func refuseTampRoots(ctx context.Context, store *s3store.Store, objects []s3stor
 	return nil
 }
 
+var (
+	hasUUID = regexp.MustCompile(`[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}`)
+	// Spark keeps the field ids when it copies an Iceberg table's rows to a plain folder.
+	sparksName = regexp.MustCompile(`^part-\d{5}-.*[-.]c\d{3}\.`)
+)
+
+// isIcebergs knows the files of writers that formatsByPath does not. Iceberg requires field ids, and a name that is never used again.
+// Other writers seldom give a file both field ids and a UUID.
+func isIcebergs(object s3store.Entry, data io.ReaderAt) bool {
+	name := path.Base(object.Path)
+	return parquet.IsIcebergs(data, object.Bytes) || hasUUID.MatchString(name) && !sparksName.MatchString(name) && parquet.HasFieldIDs(data, object.Bytes)
+}
+
 func isTampsOutput(object s3store.Entry, data io.ReaderAt) bool {
 	return rules.NamedByTamp(object.Path) && (parquet.IsTamps(data, object.Bytes) || sstable.IsTamps(data, object.Bytes))
 }

@@ -2,11 +2,13 @@ package parquet
 
 import (
 	"bytes"
+	"context"
 	"encoding/base64"
 	"encoding/binary"
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/apache/arrow-go/v18/arrow"
 	footer "github.com/parquet-go/parquet-go/format"
@@ -52,8 +54,9 @@ func (c *PathColumns) Add(l Lack) {
 
 // takesGregorianDays reports whether a copy is to lose Spark's older calendar, in which a path's date was never counted.
 // A file has one calendar for all its columns, and a column has one in all its files. So the older one stays if a file's own
-// days need it, or if the table already has the column in it.
-func (c *PathColumns) takesGregorianDays(l Lack, fields []*columns.Field) (bool, error) {
+// days need it, or if the table already has the column in it. If the table has the column in today's calendar, the file's own days
+// must be ones on which both agree.
+func (c *PathColumns) takesGregorianDays(in *input, l Lack, fields []*columns.Field) (bool, error) {
 	for _, f := range fields {
 		if f.Type.Logical != "DATE" && f.Type.Logical != "TIMESTAMP" {
 			continue
@@ -63,12 +66,39 @@ func (c *PathColumns) takesGregorianDays(l Lack, fields []*columns.Field) (bool,
 			return !c.julian, nil
 		}
 		if l.julian && declared.Calendar == "" {
-			return false, fmt.Errorf("its own days are in Spark's older calendar, so the column %q of its path would be too, and the table's is not: "+
-				"import the whole folder into a new table that does not declare that column", f.Name)
+			if early, err := in.columnWithEarlyDays(); err != nil {
+				return false, err
+			} else if early != "" {
+				return false, fmt.Errorf("its column %q has days so early that they need Spark's older calendar, so the column %q of its path would be in that too, "+
+					"and the table's is not: import the whole folder into a new table that does not declare that column", early, f.Name)
+			}
 		}
 		return declared.Calendar == "", nil
 	}
 	return false, nil
+}
+
+// From these times on, Spark reads a value alike in both of its calendars.
+var firstAgreed = map[string]time.Time{
+	"DATE":      time.Date(1582, time.October, 15, 0, 0, 0, 0, time.UTC),
+	"TIMESTAMP": time.Date(1900, time.January, 1, 0, 0, 0, 0, time.UTC),
+}
+
+// columnWithEarlyDays reads every date and timestamp, and names a column that has one from before then, or returns "".
+func (in *input) columnWithEarlyDays() (string, error) {
+	for _, leaf := range in.leaves {
+		first, hasDays := firstAgreed[leaf.kind.Logical]
+		if !hasDays || leaf.Type.V == footer.Int96 {
+			continue
+		}
+		seconds, found := unixSecondsOf(leaf), false
+		isEarly := func(count uint64) bool { return seconds(int64(count)) < first.Unix() }
+		err := (&pass{ctx: context.Background()}).visit(in, leaf, func(v *column.Vector) { found = found || slices.ContainsFunc(v.Numbers, isEarly) })
+		if found || err != nil {
+			return leaf.part.path(), err
+		}
+	}
+	return "", nil
 }
 
 // A Completed file is a copy of one, with the columns that it lacked. It is the first Kept bytes of the original, and then Tail.
@@ -114,7 +144,7 @@ func (c *PathColumns) Complete(l Lack, file io.ReaderAt, size int64) (_ Complete
 		}
 		a.fields = append(a.fields, c.field(v))
 	}
-	if a.gregorian, err = c.takesGregorianDays(l, a.fields); err != nil {
+	if a.gregorian, err = c.takesGregorianDays(in, l, a.fields); err != nil {
 		return Completed{}, err
 	}
 	kept := size - int64(trailerBytes+len(encoded))

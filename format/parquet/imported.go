@@ -47,6 +47,12 @@ func IsIcebergs(file io.ReaderAt, size int64) (is bool) {
 		slices.ContainsFunc(metadata.KeyValues, func(entry footer.KeyValue) bool { return entry.Key == "iceberg.schema" })
 }
 
+// HasFieldIDs reports whether every column of a file has a field id, as in each file of an Iceberg table.
+func HasFieldIDs(file io.ReaderAt, size int64) bool {
+	in, err := openInput(file, size, nil)
+	return err == nil && !slices.ContainsFunc(in.root.children, func(top *node) bool { return !top.FieldID.Valid || top.FieldID.V < 0 })
+}
+
 // IsTamps reports whether any release of this package wrote a file.
 func IsTamps(file io.ReaderAt, size int64) (is bool) {
 	defer survive(new(error))

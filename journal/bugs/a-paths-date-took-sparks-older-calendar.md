@@ -8,6 +8,8 @@
 
 **Fix.** The copy says that its days are Gregorian, unless some imported file has days of its own in the older calendar, or the table already has the column in it. A file has one calendar for all its dates, so those cases stay as they were.
 
-**Cost.** If the folder's files gain dates of their own after a first import, a later import is refused, and says to use a new table.
+That first fix refused a later import once the folder's files had gained dates of their own, which the sixth release took. But the calendars agree from 1582-10-15 for dates, and from 1900 for timestamps. So the import now reads such a file's days, and makes its copy Gregorian too if none is earlier.
 
-**Test.** `test_a_paths_date_does_not_take_sparks_older_calendar`, and `test_a_paths_date_keeps_the_calendar_that_another_files_own_days_need`.
+**Cost.** Those columns are read once more. A later file with an earlier day is refused, and the message says to use a new table.
+
+**Test.** `test_a_paths_date_does_not_take_sparks_older_calendar`, `test_a_later_file_is_taken_if_both_calendars_agree_on_its_days`, and `test_a_paths_date_keeps_the_calendar_that_another_files_own_days_need`.

@@ -139,6 +139,8 @@ def test_an_overwritten_partition_is_not_doubled(lake: Lake, folder: str, merged
         ("day=5", "day=5/hour=1"),
         ("day=5/hour=1", "day=5"),
         ("a/day=5", "b/day=5"),
+        ("day=5/batch=1", "day=5/batch=2"),
+        ("batch=1/day=5", "batch=2/day=5"),
     ],
 )
 def test_a_partition_that_was_overwritten_in_another_folder_is_not_doubled(lake: Lake, old: str, new: str) -> None:
@@ -150,6 +152,33 @@ def test_a_partition_that_was_overwritten_in_another_folder_is_not_doubled(lake:
     lake.upload()
     assert f'{old}/a.parquet" has left the folder' in (outcome := lake.run()), outcome
     assert column(lake) == [1, 2]
+
+
+def test_a_merged_file_that_was_imported_in_place_and_then_overwritten_is_not_doubled(lake: Lake) -> None:
+    lake.create()
+    lake.put("eu/a.parquet", keys(5, 7, v=["a", "b"]))
+    lake.put("eu/b.parquet", keys(6, 8, v=["c", "d"]))
+    lake.take()
+    lake.merge()
+    delete(lake, "eu/a.parquet")
+    lake.put("eu/c.parquet", keys(1, 2, 3, 7, v=["x", "y", "z", "b"]))
+    lake.upload()
+    assert 'eu/c.parquet" has a row that the table has already' in (outcome := lake.run()), outcome
+    assert column(lake) == [5, 6, 7, 8]
+    lake.put("eu/c.parquet", keys(7, v=["other"]))
+    lake.take()
+    assert column(lake) == [5, 6, 7, 7, 8]
+
+
+def test_a_new_file_may_repeat_the_rows_of_one_that_is_still_there(lake: Lake) -> None:
+    lake.create()
+    lake.put("a.parquet", keys(1, 3))
+    lake.put("b.parquet", keys(2))
+    lake.take()
+    lake.merge()
+    lake.put("c.parquet", keys(1, 3))
+    lake.take()
+    assert column(lake) == [1, 1, 2, 3, 3]
 
 
 def test_originals_that_were_deleted_change_nothing(lake: Lake) -> None:
@@ -203,3 +232,51 @@ def test_a_copy_has_no_schema_that_lacks_its_new_column(lake: Lake) -> None:
     with lake.client.snapshot(lake.table) as snapshot:
         footer = pq.read_metadata(snapshot.files[0].path, filesystem=snapshot.filesystem)
     assert footer.metadata.keys() == {b"origin", b"ARROW:schema"}
+
+
+def with_field_id(*values: int) -> pa.Table:
+    return pa.table([values], pa.schema([pa.field("k", pa.int64(), metadata={"PARQUET:field_id": "1"})]))
+
+
+UUID = "0199c3a1-7b2e-7c41-9d55-3f0a8e6b12cd"
+
+
+@pytest.mark.parametrize(
+    ("name", "has_ids", "refused"),
+    [
+        (UUID, True, True),
+        (f"{UUID}-00000", True, True),
+        (f"data-{UUID}", True, True),
+        (UUID, False, False),
+        (f"part-00000-{UUID}-c000.snappy", True, False),
+    ],
+)
+def test_an_iceberg_file_is_known_by_its_field_ids_and_uuid(
+    lake: Lake, name: str, has_ids: bool, refused: bool
+) -> None:
+    lake.create()
+    lake.put(f"{name}.parquet", with_field_id(1) if has_ids else keys(1))
+    lake.upload()
+    assert ("files of an Iceberg table" if refused else "Imported 1 file") in lake.run()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing in or near such a file says whose it is")
+def test_known_bug_an_import_takes_an_iceberg_file_with_a_plain_name(lake: Lake) -> None:
+    lake.create()
+    lake.put("events-00001.parquet", with_field_id(1))
+    lake.upload()
+    if "Imported 1 file" not in (outcome := lake.run()):
+        pytest.fail(outcome)
+    assert column(lake) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks just like the next hour's folder")
+def test_known_bug_a_rewrite_with_other_values_in_another_partition_is_added(lake: Lake) -> None:
+    lake.create()
+    lake.put("day=5/batch=1/a.parquet", keys(1, 2, price=[10, 20]))
+    lake.take()
+    delete(lake, "day=5/batch=1/a.parquet")
+    lake.put("day=5/batch=2/a.parquet", keys(1, 2, price=[11, 21]))
+    lake.upload()
+    lake.run()
+    assert column(lake) == [1, 2]

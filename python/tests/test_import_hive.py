@@ -184,12 +184,28 @@ def test_a_paths_date_keeps_the_calendar_that_another_files_own_days_need(lake: 
     lake.take()
 
 
-def test_a_later_file_whose_days_need_another_calendar_is_refused_with_the_cure(lake: Lake) -> None:
+@pytest.mark.parametrize("born", [dt.date(1582, 10, 15), dt.datetime(1900, 1, 1, tzinfo=dt.UTC), [DAY, None]], ids=str)
+def test_a_later_file_is_taken_if_both_calendars_agree_on_its_days(lake: Lake, born: Any) -> None:
     lake.create()
     metadata = {"org.apache.spark.version": "2.4.8"}
     lake.put("day=2026-01-05/a.parquet", pa.table({"k": [1]}, metadata=metadata))
     lake.take()
-    lake.put("day=2026-01-06/a.parquet", pa.table({"k": [2], "born": [DAY]}, metadata=metadata))
+    lake.put("day=2026-01-06/a.parquet", pa.table({"k": [2, 3], "born": [born, None]}, metadata=metadata))
+    lake.take()
+    assert "had been imported before" in (outcome := lake.run()), outcome
+    with lake.client.snapshot(lake.table) as snapshot:
+        assert snapshot.dataset().to_table().sort_by("k")["born"].to_pylist() == [None, born, None]
+
+
+@pytest.mark.parametrize(
+    "born", [dt.date(1582, 10, 14), dt.datetime(1899, 12, 31, tzinfo=dt.UTC), [DAY, dt.date(1, 1, 1)]], ids=str
+)
+def test_a_later_file_whose_days_need_another_calendar_is_refused_with_the_cure(lake: Lake, born: Any) -> None:
+    lake.create()
+    metadata = {"org.apache.spark.version": "2.4.8"}
+    lake.put("day=2026-01-05/a.parquet", pa.table({"k": [1]}, metadata=metadata))
+    lake.take()
+    lake.put("day=2026-01-06/a.parquet", pa.table({"k": [2], "born": [born]}, metadata=metadata))
     lake.upload()
     assert "import the whole folder into a new table" in (outcome := lake.run()), outcome
 

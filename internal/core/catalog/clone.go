@@ -68,9 +68,8 @@ func (off *Offline) cloneTable(old *Table) (err error) {
 	off.applier.raiseSequences(t, slices.Collect(image.Producers))
 	changed := old.state.ChangedElsewhere
 	image.UnpackedRuns(func(run *tampv1.Run) bool {
-		e := off.entryOf(t, run)
-		for _, f := range run.GetFiles() {
-			off.tables.ledger.set(f.GetPath(), e)
+		for path, e := range off.ledgerEntriesOf(t, run) {
+			off.tables.ledger.set(path, e)
 		}
 		t.state.ImportedRuns, t.state.Borrowed, changed = t.state.ImportedRuns+1, true, changed || madeByTamp(run)
 		if old.state.Deletions.GetLast() > 0 {
@@ -83,6 +82,9 @@ func (off *Offline) cloneTable(old *Table) (err error) {
 		return err == nil
 	})
 	t.state.RunList.FlushAll()
+	// The clone's ledger has only the live files, so a repeated import would bring back those that the parent has dropped.
+	// A table with no file left starts afresh.
+	changed = changed || off.Level() >= wire.Level6 && t.state.ImportedRuns > 0 && t.state.ImportedRuns < old.state.ImportedRuns
 	t.state.ChangedElsewhere = off.Level() >= wire.Level4 && changed
 	off.cloneDeletions(t, old)
 	t.state.MergingPaused, t.state.Importing, t.state.ImportName = old.state.MergingPaused, old.state.Importing, old.state.ImportName

@@ -63,7 +63,7 @@ func (in *Inventory) knows(path string) bool {
 		copies := rules.ImportCopies(in.image.Root(), in.image.ID())
 		add := func(path string) {
 			in.known.Add(path, 0)
-			if shared := rules.WithoutTry(copies, path); shared != path {
+			if shared := rules.AsOwnCopy(copies, path); shared != path {
 				in.known.Add(shared, 0)
 			}
 		}

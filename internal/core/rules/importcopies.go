@@ -47,6 +47,15 @@ func OriginalOfCopy(path string) (original string, isCopy bool) {
 	}
 }
 
+// AsOwnCopy is WithoutTry for a copy that may have been made for another table, or under another root.
+// It returns the path that this table's own tries at the same original would share.
+func AsOwnCopy(copies, path string) string {
+	if original, isCopy := OriginalOfCopy(path); isCopy && !strings.HasPrefix(path, copies) {
+		return copies + original
+	}
+	return WithoutTry(copies, path)
+}
+
 const copiesSuffix = "-imports/"
 
 // AllImportCopies returns the folder that has every table's ImportCopies.
