@@ -58,7 +58,8 @@ type framer struct {
 	frame, literals []byte
 	huffman         huff0.Scratch
 	// codes is set if literals may get Huffman codes.
-	codes bool
+	codes    bool
+	searcher searcher
 }
 
 var framers = sync.Pool{New: func() any {
@@ -106,9 +107,7 @@ func (f *framer) addRecords(data []byte, stride, shared int) (rest []byte) {
 		takeOwn(literals, data[:count*stride], own, stride)
 		data = data[count*stride:]
 		start := f.startBlock()
-		if !f.addCodedLiterals(literals) {
-			f.frame = append(appendLittle(f.frame, rawKind|3<<2|uint64(len(literals))<<4, 3), literals...)
-		}
+		f.addLiterals(literals)
 		f.frame = appendSequences(f.frame, count, own, shared, offset)
 		f.endBlock(start, compressedKind)
 	}
@@ -125,6 +124,12 @@ func takeOwn(literals, data []byte, own, stride int) {
 	}
 	for ; len(data) > 0; data, literals = data[stride:], literals[own:] {
 		copy(literals, data[:own])
+	}
+}
+
+func (f *framer) addLiterals(literals []byte) {
+	if !f.addCodedLiterals(literals) {
+		f.frame = append(appendLittle(f.frame, rawKind|3<<2|uint64(len(literals))<<4, 3), literals...)
 	}
 }
 
