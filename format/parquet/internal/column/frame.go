@@ -58,7 +58,10 @@ type framer struct {
 	frame, literals []byte
 	huffman         huff0.Scratch
 	// codes is set if literals may get Huffman codes.
-	codes    bool
+	codes        bool
+	savedByCodes int
+	// blockAt is where the last block's header is in the frame.
+	blockAt  int
 	searcher searcher
 }
 
@@ -67,11 +70,17 @@ var framers = sync.Pool{New: func() any {
 	return &framer{huffman: huff0.Scratch{Reuse: huff0.ReusePolicyNone, WantLogLess: 5}}
 }}
 
+// startFrame returns a framer from the pool, which writes over buffer.
+func startFrame(buffer, page []byte, mayCode bool) *framer {
+	f := framers.Get().(*framer)
+	f.frame, f.codes, f.savedByCodes = binary.LittleEndian.AppendUint32(append(buffer[:0], frameStart...), uint32(len(page))), mayCode, 0
+	return f
+}
+
 // quickFrame returns a page as a Zstandard frame in *buffer.
 func quickFrame(buffer *[]byte, page []byte, r records, mayCode bool) []byte {
-	f := framers.Get().(*framer)
+	f := startFrame(*buffer, page, mayCode)
 	defer framers.Put(f)
-	f.frame, f.codes = binary.LittleEndian.AppendUint32(append((*buffer)[:0], frameStart...), uint32(len(page))), mayCode
 	if start := len(page) - r.count*r.stride; start >= 0 && r.count > 2 && leastStride <= r.stride && r.stride <= maxStride {
 		if end, shared := sharedSpan(page[start:], r.stride); shared >= leastMatch {
 			f.addUnmatched(page[:start+end])
@@ -141,6 +150,7 @@ func (f *framer) addCodedLiterals(literals []byte) bool {
 	coded, _, err := huff0.Compress4X(literals, &f.huffman)
 	if err == nil {
 		f.frame = append(appendLittle(f.frame, compressedKind|3<<2|uint64(len(literals))<<4|uint64(len(coded))<<22, 5), coded...)
+		f.savedByCodes += len(literals) - len(coded)
 	}
 	return err == nil
 }
@@ -168,7 +178,7 @@ func appendSequences(to []byte, count, literals, match, offset int) []byte {
 }
 
 func (f *framer) startBlock() (start int) {
-	f.frame = append(f.frame, 0, 0, 0)
+	f.blockAt, f.frame = len(f.frame), append(f.frame, 0, 0, 0)
 	return len(f.frame)
 }
 

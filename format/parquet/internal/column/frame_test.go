@@ -87,7 +87,7 @@ func TestEffortFollowsTheValues(t *testing.T) {
 	}{
 		{"random ids", func(int) uint64 { return random.Uint64N(1 << 24) }, 0, noCodes},
 		{"skewed counts", func(int) uint64 { return uint64(random.ExpFloat64() * 20) }, 0, noSearch},
-		{"times that recur", func(i int) uint64 { return uint64(i%100) * 15_000 }, math.Inf(1), fastSearch},
+		{"times that recur", func(i int) uint64 { return uint64(i%100) * 15_000 }, math.Inf(1), searchByNumbers},
 		{"a gauge that was packed tighter", func(int) uint64 { walk += random.IntN(3) - 1; return math.Float64bits(float64(walk) / 10) }, 0, thoroughSearch},
 	} {
 		for range maxPagesPerTrial + 1 {

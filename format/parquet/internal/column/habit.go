@@ -2,12 +2,14 @@ package column
 
 import "math"
 
-// An effort is a way to make a Zstandard frame. Each takes several times as long as the one before.
+// An effort is a way to make a Zstandard frame. Each takes longer than the one before.
 type effort int
 
 const (
 	noCodes effort = iota
 	noSearch
+	searchByNumbers
+	searchByNumbersWithCodes
 	fastSearch
 	thoroughSearch
 )
@@ -15,10 +17,13 @@ const (
 const (
 	// A search must save this part of the frame. A fast one, like Huffman codes, also pays if it saves this part of what it reads.
 	leastSaving, leastSavingOfInput = 0.1, 0.03
+	// A search by numbers takes the place of the library's if its frame is at most this many times as large. It is tried against
+	// the library's again at a page that shrinks less than the last trial's did, by mostDrift.
+	mostGrowthByNumbers, mostDrift = 1.03, 1.25
 	// So many pages follow each trial. That doubles while trials agree.
 	leastPagesPerTrial, maxPagesPerTrial = 8, 32
 	goodRatio                            = 0.25
-	leastTriedBytes                      = 4 << 10
+	leastTriedBytes, leastDriftBytes     = 4 << 10, 1 << 10
 )
 
 // A habit is how much effort Zstandard gets for the pages of one column.
@@ -43,6 +48,13 @@ func (h *habit) compress(buffer *[]byte, page []byte, r records, usual float64) 
 		return compressZstd(zstdEncoders, buffer, page)
 	case h.effort == thoroughSearch:
 		return compressZstd(thoroughEncoders, buffer, page)
+	case h.effort >= searchByNumbers:
+		if !r.areSearchable(page) {
+			break
+		}
+		if frame, _ := searchedFrame(buffer, page, r, h.effort == searchByNumbersWithCodes); size(frame) < mostDrift*h.ratio*size(page)+leastDriftBytes {
+			return frame
+		}
 	default:
 		// Another ratio means that the values have changed their nature.
 		if frame := quickFrame(buffer, page, r, h.effort == noSearch); math.Abs(size(frame)/size(page)/h.ratio-1) < leastSaving {
@@ -50,6 +62,9 @@ func (h *habit) compress(buffer *[]byte, page []byte, r records, usual float64) 
 		}
 	}
 	best := tryEfforts(buffer, page, r, usual)
+	if best == fastSearch && r.areSearchable(page) {
+		best = trySearchByNumbers(buffer, page, r)
+	}
 	h.pages = min(max(2*h.pages*One(best == h.effort), leastPagesPerTrial), maxPagesPerTrial)
 	h.effort, h.left, h.ratio = best, h.pages, size(*buffer)/size(page)
 	return *buffer
@@ -75,6 +90,19 @@ func tryEfforts(buffer *[]byte, page []byte, r records, usual float64) (best eff
 		try(thoroughSearch, compressZstd(thoroughEncoders, other, page), leastSaving*size(*buffer))
 	}
 	return best
+}
+
+// trySearchByNumbers follows a trial that the library's fast search won, and returns the least effort that does about as well.
+func trySearchByNumbers(buffer *[]byte, page []byte, r records) effort {
+	other := borrow()
+	defer giveBack(other)
+	most := mostGrowthByNumbers * size(*buffer)
+	frame, savedByCodes := searchedFrame(other, page, r, true)
+	if size(frame) > most {
+		return fastSearch
+	}
+	*buffer = append((*buffer)[:0], frame...)
+	return searchByNumbers + effort(One(size(frame)+float64(savedByCodes) > most))
 }
 
 func size(data []byte) float64 { return float64(len(data)) }

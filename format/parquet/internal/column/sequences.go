@@ -9,9 +9,8 @@ import (
 
 // A match copies earlier bytes of a page.
 type match struct {
-	// literals counts all of the block's before the match. end is the place in the block after its last byte.
-	literals, end uint32
-	distance      uint32
+	// literals counts the bytes since the match before.
+	literals, length, distance uint32
 }
 
 // A sequence is a match as the format stores it: three codes, and extra bits that tell apart the numbers which share a code.
@@ -213,14 +212,14 @@ func (c *sequenceCoder) count(matches []match) {
 	sequences := Resize(&c.sequences, len(matches))[:len(matches)]
 	var last match
 	for i, m := range matches {
-		literals, s := m.literals-last.literals, &sequences[i]
+		literals, s := m.literals, &sequences[i]
 		// 1 repeats the last distance, but only after some literals.
 		offset := m.distance + 3
 		if One(m.distance == last.distance)&One(literals > 0) != 0 {
 			offset = 1
 		}
 		literalCode, literalBits, literalExtra := literalCodes.of(literals)
-		copyCode, copyBits, copyExtra := copyCodes.of(m.end - last.end - literals - leastMatch)
+		copyCode, copyBits, copyExtra := copyCodes.of(m.length - leastMatch)
 		offsetCode := uint8(bits.Len32(offset|1) - 1)
 		s.extra = (uint64(offset-1<<(offsetCode&31))<<(copyBits&31)|uint64(copyExtra))<<(literalBits&31) | uint64(literalExtra)
 		s.extraBits, s.literalCode, s.offsetCode, s.copyCode = literalBits+copyBits+offsetCode, literalCode, offsetCode, copyCode
@@ -245,7 +244,10 @@ func (c *sequenceCoder) write(to []byte, at int) int {
 		copies, more, moreWidth = c.copies.encode(copies, s.copyCode)
 		value, width = value|more<<(width&63), width+moreWidth
 		literals, more, moreWidth = c.literals.encode(literals, s.literalCode)
-		out = out.add(to, value|more<<(width&63), width+moreWidth).add(to, s.extra, uint(s.extraBits))
+		if value, width = value|more<<(width&63), width+moreWidth; s.extraBits > 56-3*stateBits {
+			out, value, width = out.add(to, value, width), 0, 0
+		}
+		out = out.add(to, value|s.extra<<(width&63), width+uint(s.extraBits))
 	}
 	out = out.add(to, uint64(copies%states), c.copies.bits).add(to, uint64(offsets%states), c.offsets.bits)
 	return out.add(to, uint64(literals%states), c.literals.bits).add(to, 1, 1).end()

@@ -1,15 +1,26 @@
 package samples
 
 import (
+	"bytes"
+	"context"
+	"flag"
 	"fmt"
+	"math"
+	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/quarrystone/tamp/format"
+	"github.com/quarrystone/tamp/format/parquet"
 	"github.com/quarrystone/tamp/format/sstable"
 	"github.com/quarrystone/tamp/internal/proof/fakes/memstore"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
+)
+
+var (
+	fileBytes = flag.Float64("file-bytes", 2e6, "about the size of each of BenchmarkMerges' files")
+	late      = flag.Float64("late", 0.0001, "the share of their rows that are late")
 )
 
 func cpuNanoseconds() int64 {
@@ -18,38 +29,77 @@ func cpuNanoseconds() int64 {
 	return usage.Utime.Nano() + usage.Stime.Nano()
 }
 
-// BenchmarkSstables merges a cell's ten files in memory, for profiles of the merge alone. Growth is the outputs' size over the inputs'.
-func BenchmarkSstables(b *testing.B) {
-	for _, shape := range []struct {
-		order string
-		late  float64
-	}{{TimeFirst, 0}, {TimeFirst, 0.0001}, {SeriesFirst, 0.0001}} {
-		b.Run(fmt.Sprint(shape.order, "-", shape.late), func(b *testing.B) {
-			cell, store, job := NewCell(Kind{Sstable, shape.order, NewestWins}, 1, 2e6, shape.late), memstore.New(), &tampv1.Job{}
+// BenchmarkMerges merges a cell's ten files of 2 MB in memory, for profiles of the merge alone. Growth is the outputs' size over
+// the inputs'. On a busy machine, the quickest merge says most.
+func BenchmarkMerges(b *testing.B) {
+	for _, name := range []string{
+		"sstable/time/append", "sstable/series/newest", "sstable/series/append",
+		"parquet/time/append", "parquet/time/newest", "parquet/series/newest", "parquet/tenant/append",
+	} {
+		kind, _ := ParseKind(name)
+		b.Run(strings.ReplaceAll(name, "/", "-"), func(b *testing.B) {
+			cell, store, job := NewCell(kind, 1, *fileBytes, *late), memstore.New(), &tampv1.Job{}
 			var in, rows, out uint64
+			written := int64(math.MaxInt64)
 			for i := range 10 {
-				files, err := cell.uploadSstable(b.Context(), worker.NewTask(&tampv1.Lease{Table: cell.Spec("t"), Prefix: fmt.Sprint(i, "-")}, store, nil))
-				if err != nil {
-					b.Fatal(err)
-				}
-				job.Inputs, in, rows = append(job.Inputs, &tampv1.Run{Files: files}), in+files[0].Bytes, rows+files[0].Rows
+				files, cpu := upload(b, cell, worker.NewTask(&tampv1.Lease{Table: cell.Spec("t"), Prefix: fmt.Sprint(i, "-")}, store, nil))
+				job.Inputs, in, rows, written = append(job.Inputs, &tampv1.Run{Files: files}), in+files[0].Bytes, rows+files[0].Rows, min(written, cpu)
 			}
-			merger, budget := format.Merger(sstable.Format), worker.NewBudget(1<<30)
+			merger, budget := format.Merger(sstable.Format), worker.NewBudget(4<<30)
+			if kind.Format == Parquet {
+				merger = format.Merger(parquet.Format)
+			}
+			least := int64(math.MaxInt64)
 			merge := func() {
+				began := cpuNanoseconds()
 				result, err := merger.Merge(b.Context(), budget.Within(worker.NewTask(&tampv1.Lease{Table: cell.Spec("t"), Job: job}, store, nil)))
 				if err != nil {
 					b.Fatal(err)
 				}
-				out = result.Files[0].Bytes
+				least, out = min(least, cpuNanoseconds()-began), result.Files[0].Bytes
 			}
 			merge() // A worker's first job is read back.
-			began := cpuNanoseconds()
 			for b.Loop() {
 				merge()
 			}
-			b.ReportMetric(float64(cpuNanoseconds()-began)/float64(b.N)/float64(rows), "cpu-ns/row")
+			b.ReportMetric(float64(least)/float64(in), "least-cpu-s/GB")
+			b.ReportMetric(float64(least)/float64(rows), "least-cpu-ns/row")
+			b.ReportMetric(float64(10*written)/float64(rows), "writer-ns/row")
 			b.ReportMetric(float64(in)/float64(rows), "B/row")
 			b.ReportMetric(float64(out)/float64(in), "growth")
 		})
 	}
+}
+
+// upload stores a cell's next file, and returns the nanoseconds of CPU that Tamp's writer took.
+func upload(b *testing.B, cell *Cell, task *worker.Task) (files []*tampv1.File, cpu int64) {
+	var err error
+	began := cpuNanoseconds()
+	if cell.Format == Sstable {
+		files, err = cell.uploadSstable(b.Context(), task)
+	} else if data, encodeErr := cell.encodeParquet(cell.nextFile()); encodeErr != nil {
+		err = encodeErr
+	} else {
+		began = cpuNanoseconds()
+		files, err = uploadParquet(b.Context(), task, bytes.NewReader(data))
+	}
+	if err != nil {
+		b.Fatal(err)
+	}
+	return files, cpuNanoseconds() - began
+}
+
+func uploadParquet(ctx context.Context, task *worker.Task, data *bytes.Reader) ([]*tampv1.File, error) {
+	w, err := parquet.NewWriter(task.Table, task)
+	if err == nil {
+		err = w.Admit(ctx, data, data.Size())
+	}
+	if err != nil {
+		return nil, err
+	}
+	runs, err := w.Upload(ctx, "0", data, data.Size())
+	if err != nil {
+		return nil, err
+	}
+	return runs[0].Files, nil
 }
