@@ -18,8 +18,12 @@ import (
 // not hashed, so a row keeps its hash when a merge adds a column or a field, makes one nullable, or stores a decimal
 // in another way.
 
-func mix(v uint64) uint64 {
-	hi, lo := bits.Mul64(v^0xa0761d6478bd642f, 0x9e3779b97f4a7c15)
+func mix(v uint64) uint64 { return foldProduct(v ^ mixMask) }
+
+const mixMask = 0xa0761d6478bd642f
+
+func foldProduct(v uint64) uint64 {
+	hi, lo := bits.Mul64(v, 0x9e3779b97f4a7c15)
 	return hi ^ lo
 }
 
@@ -46,9 +50,10 @@ func newHasher(leaf *node) hasher {
 
 // add takes one row of v for each sum. It may use *buffer.
 func (h *hasher) add(sums []uint64, v *column.Vector, buffer *[]uint64) {
-	values, salt, most, groups := h.valueHashes(v, buffer), h.salt, h.leaf.maxDefinition, h.groups
+	salt, most, groups := h.salt, h.leaf.maxDefinition, h.groups
 	switch {
 	case h.leaf.maxRepetition > 0:
+		values := h.valueHashes(v, buffer)
 		row, place, levels := -1, uint64(0), int(most)+1
 		definitions, repetitions := v.Definitions[:len(values)], v.Repetitions[:len(values)]
 		for i, value := range values {
@@ -59,27 +64,75 @@ func (h *hasher) add(sums []uint64, v *column.Vector, buffer *[]uint64) {
 			sums[row] += groups[int(repetition)*levels+int(definition)] + mix(value^salt*(2*(place+uint64(repetition))+1))&present
 		}
 	case v.Nulls(&h.leaf.stored) > 0:
+		values := h.valueHashes(v, buffer)
 		definitions, sums := v.Definitions[:len(values)], sums[:len(values)]
 		for i, value := range values {
 			sums[i] += groups[definitions[i]] + mix(value^salt)&-uint64(column.One(definitions[i] == most))
 		}
+	case h.leaf.stored.HasTexts() && !annotated[*footer.DecimalType](h.leaf):
+		for s := range column.Repeats(v.Texts) {
+			if s.IsWhole {
+				addToEach(sums[s.From:s.To], mix(v.Texts[s.From].Hash^salt))
+			} else {
+				addTexts(sums[s.From:s.To], v.Texts[s.From:s.To], salt)
+			}
+		}
+		addToEach(sums[:len(v.Texts)], groups[most])
 	default:
-		addValues(sums, values, salt, groups[most])
+		values := h.valueHashes(v, buffer)
+		for s := range column.Repeats(values) {
+			if s.IsWhole {
+				addToEach(sums[s.From:s.To], mix(values[s.From]^salt))
+			} else {
+				addValues(sums[s.From:s.To], values[s.From:s.To], salt)
+			}
+		}
+		addToEach(sums[:len(values)], groups[most])
 	}
 }
 
-// addValues is a function of its own, and takes four at a time, so that its loop keeps everything in registers.
-//
+// These three are functions of their own, and take several at a time, so that their loops keep everything in registers.
+
 //go:noinline
-func addValues(sums, values []uint64, salt, own uint64) {
-	for ; len(values) >= 4 && len(sums) >= 4; sums, values = sums[4:], values[4:] {
-		sums[0] += own + mix(values[0]^salt)
-		sums[1] += own + mix(values[1]^salt)
-		sums[2] += own + mix(values[2]^salt)
-		sums[3] += own + mix(values[3]^salt)
+func addValues(sums, values []uint64, salt uint64) {
+	values, mask, i := values[:len(sums)], salt^mixMask, 0
+	for ; i < len(sums)-3; i += 4 {
+		sums[i] += foldProduct(values[i] ^ mask)
+		sums[i+1] += foldProduct(values[i+1] ^ mask)
+		sums[i+2] += foldProduct(values[i+2] ^ mask)
+		sums[i+3] += foldProduct(values[i+3] ^ mask)
 	}
-	for i, value := range values {
-		sums[i] += own + mix(value^salt)
+	for ; i < len(sums); i++ {
+		sums[i] += foldProduct(values[i] ^ mask)
+	}
+}
+
+//go:noinline
+func addTexts(sums []uint64, texts []*column.Text, salt uint64) {
+	texts, mask, i := texts[:len(sums)], salt^mixMask, 0
+	for ; i < len(sums)-3; i += 4 {
+		sums[i] += foldProduct(texts[i].Hash ^ mask)
+		sums[i+1] += foldProduct(texts[i+1].Hash ^ mask)
+		sums[i+2] += foldProduct(texts[i+2].Hash ^ mask)
+		sums[i+3] += foldProduct(texts[i+3].Hash ^ mask)
+	}
+	for ; i < len(sums); i++ {
+		sums[i] += foldProduct(texts[i].Hash ^ mask)
+	}
+}
+
+//go:noinline
+func addToEach(sums []uint64, hash uint64) {
+	if hash == 0 {
+		return
+	}
+	for ; len(sums) >= 8; sums = sums[8:] {
+		s := (*[8]uint64)(sums)
+		s[0], s[1], s[2], s[3] = s[0]+hash, s[1]+hash, s[2]+hash, s[3]+hash
+		s[4], s[5], s[6], s[7] = s[4]+hash, s[5]+hash, s[6]+hash, s[7]+hash
+	}
+	for i := range sums {
+		sums[i] += hash
 	}
 }
 

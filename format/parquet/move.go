@@ -3,6 +3,7 @@ package parquet
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/quarrystone/tamp/format/internal/merging"
 	"github.com/quarrystone/tamp/format/parquet/internal/column"
@@ -165,15 +166,16 @@ func (p *pass) sumDigests(group *rowGroup, b *batch) {
 		hashes := column.Resize(&p.hashes, len(sums))
 		// If the order named a row twice, another keeps this 0 and its file's digest differs.
 		clear(hashes)
-		for i, place := range p.orders[b.start:b.end] {
-			hashes[place] = mix(sums[i])
+		order := p.orders[b.start:b.end]
+		for s := range column.InOrder(order) {
+			if s.IsWhole && b.takeAt(order[s.From]) == b.takeAt(order[s.To-1]) {
+				hashes[order[s.From]] = sumOfHashes(sums[s.From:s.To])
+			} else {
+				scatterHashes(hashes, sums[s.From:s.To], order[s.From:s.To])
+			}
 		}
 		for _, t := range b.takes {
-			var digest uint64
-			for _, hash := range hashes[t.first:][:t.rows] {
-				digest += hash
-			}
-			add(t, digest)
+			add(t, sumOf(hashes[t.first:][:t.rows]))
 		}
 	}
 	if !b.isOutside {
@@ -184,7 +186,33 @@ func (p *pass) sumDigests(group *rowGroup, b *batch) {
 	}
 }
 
+// takeAt returns the index of the take that has the row at a place.
+func (b *batch) takeAt(place uint16) int {
+	return sort.Search(len(b.takes), func(i int) bool { return b.takes[i].first > int(place) }) - 1
+}
+
+//go:noinline
+func scatterHashes(hashes, sums []uint64, order []uint16) {
+	for i, place := range order[:len(sums)] {
+		hashes[place] = mix(sums[i])
+	}
+}
+
+func sumOf(hashes []uint64) (digest uint64) {
+	for ; len(hashes) >= 8; hashes = hashes[8:] {
+		digest += hashes[0] + hashes[1] + hashes[2] + hashes[3] + hashes[4] + hashes[5] + hashes[6] + hashes[7]
+	}
+	for _, hash := range hashes {
+		digest += hash
+	}
+	return digest
+}
+
+//go:noinline
 func sumOfHashes(sums []uint64) (digest uint64) {
+	for ; len(sums) >= 4; sums = sums[4:] {
+		digest += mix(sums[0]) + mix(sums[1]) + mix(sums[2]) + mix(sums[3])
+	}
 	for _, sum := range sums {
 		digest += mix(sum)
 	}

@@ -73,21 +73,31 @@ func (p *pass) putOverwrittenLast(order []uint16) (kept int) {
 	rowAt := func(place uint16) bufferedRow {
 		return bufferedRow{p.buffers[runOf[place]], int(place) - p.sorter.offsets[runOf[place]]}
 	}
-	kept = 1
-	for _, place := range order[1:] {
-		if runOf[order[kept-1]] == runOf[place] {
-			order[kept] = place
-			kept++
-			continue
+	judge := func(place uint16) {
+		if kept > 0 && runOf[order[kept-1]] != runOf[place] {
+			switch best, next := rowAt(order[kept-1]), rowAt(place); {
+			case best.buffer.compare(best.row, next.buffer, next.row) != 0:
+			case next.version().replaces(best.version()), best.endsBefore(next):
+				p.overwritten, order[kept-1] = append(p.overwritten, order[kept-1]), place
+				return
+			default:
+				p.overwritten = append(p.overwritten, place)
+				return
+			}
 		}
-		switch best, next := rowAt(order[kept-1]), rowAt(place); {
-		case best.buffer.compare(best.row, next.buffer, next.row) != 0:
-			order[kept] = place
-			kept++
-		case next.version().replaces(best.version()), best.endsBefore(next):
-			p.overwritten, order[kept-1] = append(p.overwritten, order[kept-1]), place
-		default:
-			p.overwritten = append(p.overwritten, place)
+		order[kept] = place
+		kept++
+	}
+	// Only places that have been judged are written over.
+	for s := range column.InOrder(order) {
+		if places := order[s.From:s.To]; s.IsWhole && runOf[places[0]] == runOf[places[len(places)-1]] {
+			// The keys of a run rise, so only the first can be that of the row before.
+			judge(places[0])
+			kept += copy(order[kept:], places[1:])
+		} else {
+			for _, place := range places {
+				judge(place)
+			}
 		}
 	}
 	copy(order[kept:], p.overwritten)

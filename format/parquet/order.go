@@ -211,15 +211,65 @@ func (b *keyBuffer) checkOrder(from int, previous *input) error {
 // risesWhereTied reports whether no value after from is below the one before it, among the rows that earlier columns
 // left tied with the row before. It clears tied for those that it tells apart.
 func (c *keyColumn) risesWhereTied(from int, tied []bool) bool {
-	falls := 0
-	switch {
-	case c.values.Nulls(&c.cursor.leaf.stored) > 0:
+	if c.values.Nulls(&c.cursor.leaf.stored) > 0 {
+		falls := 0
 		for i := range tied {
 			if tied[i] {
 				order := c.compare(from+i+1, c, from+i)
 				falls, tied[i] = falls|column.One(order < 0), order == 0
 			}
 		}
+		return falls == 0
+	}
+	// Rows between stretches are compared singly, and the more of them the longer no stretch has been found.
+	const longStretch, mostSingly = 16, 256
+	for singly := 0; len(tied) > 0; {
+		passed := c.passStretch(from, tied)
+		singly = min(1+2*singly*column.One(passed < longStretch), mostSingly)
+		end := min(passed+singly, len(tied))
+		if !c.eachRisesWhereTied(from+passed, tied[passed:end]) {
+			return false
+		}
+		from, tied = from+end, tied[end:]
+	}
+	return true
+}
+
+// passStretch is risesWhereTied for the first rows, for as long as all repeat a value or all rise. It returns their number.
+func (c *keyColumn) passStretch(from int, tied []bool) (rows int) {
+	end := from + len(tied) + 1
+	if c.texts != nil {
+		if rows = column.CountRepeats(c.texts[from:end]); rows > 0 {
+			return rows - 1
+		}
+		rows = column.CountRising(c.texts[from:end])
+	} else {
+		ranks := c.ranks[from:end]
+		if rows = column.CountRepeats(ranks); rows > 0 {
+			return rows - 1
+		}
+		rows = countRising(ranks)
+	}
+	clear(tied[:rows])
+	return rows
+}
+
+//go:noinline
+func countRising(ranks []uint64) int {
+	before := ranks[0]
+	for i, rank := range ranks[1:] {
+		if rank <= before {
+			return i
+		}
+		before = rank
+	}
+	return len(ranks) - 1
+}
+
+// eachRisesWhereTied is risesWhereTied for rows that have no null.
+func (c *keyColumn) eachRisesWhereTied(from int, tied []bool) bool {
+	falls := 0
+	switch {
 	case c.texts != nil:
 		before := c.texts[from]
 		for i, text := range c.texts[from+1:][:len(tied)] {

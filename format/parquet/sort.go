@@ -94,15 +94,8 @@ func (s *sorter) sort(depth, key int, spans []span) {
 
 func (s *sorter) emit(rows span) {
 	out, place := s.order[:rows.to-rows.from], s.offsets[rows.buffer]+int(rows.from)
-	s.order = s.order[copy(out, everyPlace[place:]):]
+	s.order = s.order[copy(out, column.EveryPlace[place:]):]
 }
-
-var everyPlace = func() (places [1 << indexBits]uint16) {
-	for i := range places {
-		places[i] = uint16(i)
-	}
-	return places
-}()
 
 // emitUntied emits the first words for as long as no other has their rank, and returns the rest.
 func (s *sorter) emitUntied(level *sortLevel, words []uint64) []uint64 {
@@ -207,6 +200,10 @@ func (c *keyColumn) rankTexts(buffer *[]uint64, rows span, shared int) []uint64 
 	ranks, texts := column.Extend(buffer, len(entries))[:len(entries)], c.texts[rows.from:rows.to]
 	for i := 0; i < len(entries); {
 		entry, rank := entries[i], rankOfText(texts[i].Data[shared:])
+		if n := column.CountRepeats(entries[i:]); n > 0 {
+			column.Fill(ranks[i:i+n], rank)
+			i += n
+		}
 		for ; i < len(entries) && entries[i] == entry; i++ {
 			ranks[i] = rank
 		}

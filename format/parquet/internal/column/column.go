@@ -169,6 +169,23 @@ func gather[T any, I uint16 | uint32](to *[]T, from []T, order []I) {
 		return
 	}
 	out := Extend(to, len(order))[:len(order)]
+	rows, areRows := any(order).([]uint16)
+	if !areRows {
+		gatherEach(out, from, order)
+		return
+	}
+	for s := range InOrder(rows) {
+		if s.IsWhole {
+			copy(out[s.From:s.To], from[rows[s.From]:][:s.To-s.From])
+		} else {
+			gatherEach(out[s.From:], from, rows[s.From:s.To])
+		}
+	}
+}
+
+//go:noinline
+func gatherEach[T any, I uint16 | uint32](out, from []T, order []I) {
+	out = out[:len(order)]
 	for i, at := range order {
 		out[i] = from[at]
 	}

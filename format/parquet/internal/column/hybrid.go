@@ -164,15 +164,25 @@ func lookUp[T any](c *codeReader, out, dictionary []T) error {
 			c.unpack()
 		}
 		n := min(len(c.unpacked), len(out))
-		for i, code := range c.unpacked[:n] {
-			if uint(uint32(code)) >= uint(len(dictionary)) {
-				return errCode
-			}
-			out[i] = dictionary[uint32(code)]
+		if !lookUpEach(out, dictionary, c.unpacked[:n]) {
+			return errCode
 		}
 		out, c.unpacked = out[n:], c.unpacked[n:]
 	}
 	return nil
+}
+
+//go:noinline
+func lookUpEach[T any](out, dictionary []T, codes []int32) (found bool) {
+	out = out[:len(codes)]
+	for i, code := range codes {
+		at := uint(uint32(code))
+		if at >= uint(len(dictionary)) {
+			return false
+		}
+		out[i] = dictionary[at]
+	}
+	return true
 }
 
 func (c *codeReader) unpack() {
@@ -190,9 +200,7 @@ func (c *codeReader) unpack() {
 func appendRuns(to []byte, codes []int32, width int) (_ []byte, fit bool) {
 	const usualRun, shortRuns = 24, 16
 	for start, end, runs := 0, 1, 1; start < len(codes); start, end, runs = end, end+1, runs+1 {
-		for end+longRun <= len(codes) && isConstant(codes[end-1:end+longRun]) {
-			end += longRun
-		}
+		end = max(end, start+CountRepeats(codes[start:]))
 		for end < len(codes) && codes[end] == codes[start] {
 			end++
 		}

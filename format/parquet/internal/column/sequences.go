@@ -30,9 +30,9 @@ type lengthCode struct {
 type lengthCodes [128]lengthCode
 
 var (
-	literalCodes = newLengthCodes(16, 1, 1, 1, 1, 2, 2, 3, 3, 4, 6)
+	literalRuns = newLengthCodes(16, 1, 1, 1, 1, 2, 2, 3, 3, 4, 6)
 	// These are of lengths less leastMatch.
-	copyCodes = newLengthCodes(32, 1, 1, 1, 1, 2, 2, 3, 3, 4, 4, 5)
+	copyLengths = newLengthCodes(32, 1, 1, 1, 1, 2, 2, 3, 3, 4, 4, 5)
 )
 
 // newLengthCodes takes the number of codes that have no extra bits, and then the extra bits of each later one.
@@ -218,8 +218,8 @@ func (c *sequenceCoder) count(matches []match) {
 		if One(m.distance == last.distance)&One(literals > 0) != 0 {
 			offset = 1
 		}
-		literalCode, literalBits, literalExtra := literalCodes.of(literals)
-		copyCode, copyBits, copyExtra := copyCodes.of(m.length - leastMatch)
+		literalCode, literalBits, literalExtra := literalRuns.of(literals)
+		copyCode, copyBits, copyExtra := copyLengths.of(m.length - leastMatch)
 		offsetCode := uint8(bits.Len32(offset|1) - 1)
 		s.extra = (uint64(offset-1<<(offsetCode&31))<<(copyBits&31)|uint64(copyExtra))<<(literalBits&31) | uint64(literalExtra)
 		s.extraBits, s.literalCode, s.offsetCode, s.copyCode = literalBits+copyBits+offsetCode, literalCode, offsetCode, copyCode

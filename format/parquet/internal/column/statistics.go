@@ -153,9 +153,6 @@ func (b *textBounds) addTo(s *statistics) {
 }
 
 func (s *statistics) boundsOfNumbers(numbers []uint64) [2]uint64 {
-	if isConstant(numbers) {
-		numbers = numbers[:1]
-	}
 	switch s.leaf.Order {
 	case Floating:
 		return s.boundFloats(numbers)
@@ -167,27 +164,43 @@ func (s *statistics) boundsOfNumbers(numbers []uint64) [2]uint64 {
 }
 
 func boundIntegers[T int64 | uint64](numbers []uint64) [2]uint64 {
-	last := T(numbers[len(numbers)-1])
-	least, most := last, last
-	// Taking two at a time halves the steps that must wait for each other.
-	for ; len(numbers) >= 2; numbers = numbers[2:] {
-		a, b := T(numbers[0]), T(numbers[1])
-		least, most = min(least, min(a, b)), max(most, max(a, b))
+	least, most := T(numbers[0]), T(numbers[0])
+	for s := range Repeats(numbers) {
+		if s.IsWhole {
+			s.To = s.From + 1
+		}
+		least, most = widen(least, most, numbers[s.From:s.To])
 	}
 	return [2]uint64{uint64(least), uint64(most)}
 }
 
-func (s *statistics) boundFloats(numbers []uint64) [2]uint64 {
-	// Inverting all but the sign of a negative float makes its bits a signed integer of the same order, and undoes
-	// itself. That holds for a FLOAT too, whose sign is extended. NaNs come at either end.
-	magnitude := uint64(1)<<(8*s.leaf.Width-1) - 1
-	flip := func(number uint64) uint64 { return number ^ uint64(int64(number)>>63)&magnitude }
-	least, most := int64(math.MaxInt64), int64(math.MinInt64)
-	for _, number := range numbers {
-		rank := int64(flip(number))
-		least, most = min(least, rank), max(most, rank)
+// widen takes four numbers at a time. They are seldom outside the bounds so far, or else nearly always, as rising times are.
+//
+//go:noinline
+func widen[T int64 | uint64](least, most T, numbers []uint64) (T, T) {
+	for ; len(numbers) >= 4; numbers = numbers[4:] {
+		from, span := uint64(least), uint64(most-least)
+		if numbers[0]-from > span || numbers[1]-from > span || numbers[2]-from > span || numbers[3]-from > span {
+			a, b, c, d := T(numbers[0]), T(numbers[1]), T(numbers[2]), T(numbers[3])
+			least, most = min(least, min(min(a, b), min(c, d))), max(most, max(max(a, b), max(c, d)))
+		}
 	}
-	bounds := [2]uint64{flip(uint64(least)), flip(uint64(most))}
+	for _, number := range numbers {
+		least, most = min(least, T(number)), max(most, T(number))
+	}
+	return least, most
+}
+
+func (s *statistics) boundFloats(numbers []uint64) [2]uint64 {
+	// As signed integers, the bits of positive floats have the floats' order. Those of negative ones come before them, in the
+	// reverse order. That holds for a FLOAT too, whose sign is extended. NaNs come at either end.
+	magnitude := uint64(1)<<(8*s.leaf.Width-1) - 1
+	bounds := boundIntegers[int64](numbers)
+	if int64(bounds[1]) < 0 {
+		bounds[0], bounds[1] = bounds[1], bounds[0]
+	} else if int64(bounds[0]) < 0 {
+		bounds[0] = boundIntegers[uint64](numbers)[1]
+	}
 	for i, zero := range [2]uint64{^magnitude, 0} {
 		f := s.leaf.Float(bounds[i])
 		s.usable = s.usable && !math.IsNaN(f)

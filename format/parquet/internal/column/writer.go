@@ -233,12 +233,14 @@ func appendPresent[T any](to *[]T, slots []T, definitions []byte, most byte) {
 
 func (w *Writer) addTexts(texts []*Text) {
 	if w.encoding == footer.RLEDictionary {
-		codes, chunk := Extend(&w.codes, len(texts))[:len(texts)], w.plan.chunks
-		for i, text := range texts {
-			if text.chunk != chunk {
-				text.chunk, text.code = chunk, w.dictionary.encodeText(text, w.leaf.Width == 0)
+		codes := Extend(&w.codes, len(texts))
+		for s := range Repeats(texts) {
+			if s.IsWhole {
+				w.encodeTexts(codes[s.From:], texts[s.From:s.From+1])
+				Fill(codes[s.From:s.To], codes[s.From])
+			} else {
+				w.encodeTexts(codes[s.From:], texts[s.From:s.To])
 			}
-			codes[i] = text.code
 		}
 		return
 	}
@@ -256,6 +258,27 @@ func (w *Writer) addTexts(texts []*Text) {
 			w.hashes = append(w.hashes, text.Hash)
 		}
 	}
+}
+
+func (w *Writer) encodeTexts(codes []int32, texts []*Text) {
+	chunk := w.plan.chunks
+	for i := copyCodes(codes, texts, chunk); i < len(texts); i += copyCodes(codes[i:], texts[i:], chunk) {
+		texts[i].chunk, texts[i].code = chunk, w.dictionary.encodeText(texts[i], w.leaf.Width == 0)
+	}
+}
+
+// copyCodes stops at the first text that the chunk has not met. Its loop has no call, and so keeps everything in registers.
+//
+//go:noinline
+func copyCodes(codes []int32, texts []*Text, chunk uint32) (copied int) {
+	codes = codes[:len(texts)]
+	for i, text := range texts {
+		if text.chunk != chunk {
+			return i
+		}
+		codes[i] = text.code
+	}
+	return len(texts)
 }
 
 // areUTF8 takes the texts that lie between some offsets.
@@ -279,8 +302,11 @@ func (w *Writer) boundCodedTexts() {
 	}
 	seen := Resize(&w.seen, len(d.keys))
 	clear(seen)
-	for _, code := range w.codes {
-		seen[code] = 1
+	for s := range Repeats(w.codes) {
+		if s.IsWhole {
+			s.To = s.From + 1
+		}
+		mark(seen, w.codes[s.From:s.To])
 	}
 	var found textBounds
 	for _, start := range slices.Backward(d.ascents) {
@@ -298,6 +324,13 @@ func (w *Writer) boundCodedTexts() {
 		seen = seen[:start]
 	}
 	found.addTo(&w.statistics)
+}
+
+//go:noinline
+func mark(seen []byte, codes []int32) {
+	for _, code := range codes {
+		seen[code] = 1
+	}
 }
 
 func (w *Writer) endPage() error {

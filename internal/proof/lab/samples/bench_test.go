@@ -5,7 +5,6 @@ import (
 	"context"
 	"flag"
 	"fmt"
-	"math"
 	"strings"
 	"syscall"
 	"testing"
@@ -30,7 +29,7 @@ func cpuNanoseconds() int64 {
 }
 
 // BenchmarkMerges merges a cell's ten files of 2 MB in memory, for profiles of the merge alone. Growth is the outputs' size over
-// the inputs'. On a busy machine, the quickest merge says most.
+// the inputs'.
 func BenchmarkMerges(b *testing.B) {
 	for _, name := range []string{
 		"sstable/time/append", "sstable/series/newest", "sstable/series/append",
@@ -40,31 +39,31 @@ func BenchmarkMerges(b *testing.B) {
 		b.Run(strings.ReplaceAll(name, "/", "-"), func(b *testing.B) {
 			cell, store, job := NewCell(kind, 1, *fileBytes, *late), memstore.New(), &tampv1.Job{}
 			var in, rows, out uint64
-			written := int64(math.MaxInt64)
+			var written int64
 			for i := range 10 {
 				files, cpu := upload(b, cell, worker.NewTask(&tampv1.Lease{Table: cell.Spec("t"), Prefix: fmt.Sprint(i, "-")}, store, nil))
-				job.Inputs, in, rows, written = append(job.Inputs, &tampv1.Run{Files: files}), in+files[0].Bytes, rows+files[0].Rows, min(written, cpu)
+				job.Inputs, in, rows, written = append(job.Inputs, &tampv1.Run{Files: files}), in+files[0].Bytes, rows+files[0].Rows, written+cpu
 			}
 			merger, budget := format.Merger(sstable.Format), worker.NewBudget(4<<30)
 			if kind.Format == Parquet {
 				merger = format.Merger(parquet.Format)
 			}
-			least := int64(math.MaxInt64)
 			merge := func() {
-				began := cpuNanoseconds()
 				result, err := merger.Merge(b.Context(), budget.Within(worker.NewTask(&tampv1.Lease{Table: cell.Spec("t"), Job: job}, store, nil)))
 				if err != nil {
 					b.Fatal(err)
 				}
-				least, out = min(least, cpuNanoseconds()-began), result.Files[0].Bytes
+				out = result.Files[0].Bytes
 			}
 			merge() // A worker's first job is read back.
+			began := cpuNanoseconds()
 			for b.Loop() {
 				merge()
 			}
-			b.ReportMetric(float64(least)/float64(in), "least-cpu-s/GB")
-			b.ReportMetric(float64(least)/float64(rows), "least-cpu-ns/row")
-			b.ReportMetric(float64(10*written)/float64(rows), "writer-ns/row")
+			cpu := float64(cpuNanoseconds()-began) / float64(b.N)
+			b.ReportMetric(cpu/float64(in), "cpu-s/GB")
+			b.ReportMetric(cpu/float64(rows), "cpu-ns/row")
+			b.ReportMetric(float64(written)/float64(rows), "writer-ns/row")
 			b.ReportMetric(float64(in)/float64(rows), "B/row")
 			b.ReportMetric(float64(out)/float64(in), "growth")
 		})
