@@ -37,7 +37,9 @@ func (j *job) outputSchema() (*schema, error) {
 	if kept.frame, err = p.sharedFrame(j.inputs); err != nil {
 		return nil, err
 	}
-	if kept.leaves, err = sharedHabits(distinct); err != nil {
+	// A newest-wins table's deletion can end only by merging its cell's runs.
+	mustMerge := j.table.NewestWins && len(j.task.Job.GetRewrite().GetDeletes()) > 0
+	if kept.leaves, err = sharedHabits(distinct, mustMerge); err != nil {
 		return nil, err
 	}
 	table := j.columnsToWrite(distinct, kept)
@@ -161,7 +163,8 @@ func (n *node) habit() (h columns.Habit) {
 }
 
 // sharedHabits blames the first input that has a habit, if another has a leaf of that path and type without it.
-func sharedHabits(inputs []*input) (map[string]columns.Habit, error) {
+// If they must merge, times and half floats are instead written as the table has them, which the format gives the same values.
+func sharedHabits(inputs []*input, mustMerge bool) (map[string]columns.Habit, error) {
 	shared, first := map[string]*node{}, map[string]*input{}
 	for _, in := range inputs {
 		for _, leaf := range in.leaves {
@@ -179,6 +182,11 @@ func sharedHabits(inputs []*input) (map[string]columns.Habit, error) {
 				continue
 			}
 			if habits[path] = other.habit(); leaf.habit() == habits[path] {
+				continue
+			}
+			if mustMerge && leaf.kind.Logical != "JSON" {
+				delete(shared, path)
+				delete(habits, path)
 				continue
 			}
 			difference := "DuckDB or polars reads its times in column %q with no zone, and those of its neighbours otherwise; %s"

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	pq "github.com/parquet-go/parquet-go"
+	footer "github.com/parquet-go/parquet-go/format"
 	"pgregory.net/rapid"
 
 	"github.com/quarrystone/tamp/format"
@@ -76,6 +77,45 @@ func TestKnownBugADeletionWaitsForAFileThatCannotBeMerged(t *testing.T) {
 	if wrong != nil && (!errors.Is(wrong, worker.ErrUnfit) || !strings.Contains(wrong.Error(), "with an index")) {
 		t.Fatal(wrong)
 	}
+	known.Bug(t, wrong)
+}
+
+// tableWithOlderTimes is a newest-wins table whose first file has only TIMESTAMP_MILLIS, and whose second has a logical type too.
+func tableWithOlderTimes(t *testing.T) *table {
+	older := withFooter(t, fileOf(t, timed{1, 10}, timed{2, 20}, timed{3, 30}), func(metadata *footer.FileMetaData) {
+		metadata.Schema[2].LogicalType.Value = nil
+	})
+	tb := newestWinsTable("")
+	tb.mustIngest(t, older, fileOf(t, timed{3, 31}, timed{4, 41}))
+	tb.runs[0].Position, tb.runs[1].Position = 1, 2
+	return tb
+}
+
+type timed struct {
+	K    int64 `parquet:"k"`
+	Time int64 `parquet:"time,timestamp(millisecond)"`
+}
+
+func TestADeletionDoesNotWaitForAFileWithOlderTimes(t *testing.T) {
+	tb := tableWithOlderTimes(t)
+	if _, err := tb.tryMerge(tb.runs); !errors.Is(err, worker.ErrUnfit) {
+		t.Errorf("a plain merge gave %v", err)
+	}
+	tb.deleteRows(t, "k = 2", "", "")
+	if rows, want := rowsOf[timed](t, tb.merge(t, 2)...), []timed{{1, 10}, {3, 31}, {4, 41}}; !slices.Equal(rows, want) {
+		t.Errorf("got %v, want %v", rows, want)
+	}
+}
+
+func TestKnownBugADeletionGivesOlderTimesAZone(t *testing.T) {
+	tb := tableWithOlderTimes(t)
+	tb.deleteRows(t, "k = 2", "", "")
+	var wrong error
+	withFooter(t, tb.merge(t, 2)[0], func(metadata *footer.FileMetaData) {
+		if metadata.Schema[2].LogicalType.Value != nil {
+			wrong = errors.New("the row with the key 1 now has a time that DuckDB reads with a zone")
+		}
+	})
 	known.Bug(t, wrong)
 }
 

@@ -2,7 +2,7 @@
 
 **Found by** a model that tested the unchanged programs.
 
-**How it showed.** A newest-wins table imported a file with a pandas index, and took an append. A deletion then never ended. The status advised replacing the cell, and the open deletion refused that. Since merges [keep older annotations of times](a-merge-gave-older-times-a-zone.md), a file that has those does the same, though the sixth release deleted from it.
+**How it showed.** A newest-wins table imported a file with a pandas index, and took an append. A deletion then never ended. The status advised replacing the cell, and the open deletion refused that. A file with only Parquet's older annotations of times [did the same for a while](a-deletion-waited-for-older-times.md).
 
 **Cause.** In such a table a deletion merges all of a cell's runs, and no one file can be read as each of them was.
 
