@@ -32,7 +32,7 @@ A shallower cell means narrower jobs, and so less throughput. That is the trade-
 | **A rate that falls exponentially with depth** | It covers 65,536 runs a second down to 0.1 within five targets, so the cell finds its own level. It also corrects wrong guesses about whom to charge: a cell that is slowed too much gets shallower, which lifts the rate. |
 
 That curve alone would nearly stop every writer after an outage of the workers, when all cells are deep. So runs are *excused* if no worker could have merged them, and jobs take excused runs away at half rate. The first second of a burst is excused too, so that a pause of a few milliseconds at 20,000 files a second slows nobody.
-A new leader excuses all that it finds. So each change of leader lets a cell grow by up to five more targets, until jobs have worked that off.
+A new leader at first excused all that it found, so [each change of leader let a cell grow](bugs/each-change-of-leader-let-a-deep-cell-grow.md).
 
 **How to make a writer wait.** Holding its call at the leader would give an exact order, but a batch is answered as a whole, so it would hold up the batch's other tables. A refusal with a ticket keeps the order between writers, and earlier clients already obey it.
 Within one Go client the order is loose: a new call may take the turn that an older one is sleeping for.

@@ -4,6 +4,8 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 
 - [The last fresh seeds: a backup given up, a stray object, a late merge and a false alarm](the-last-fresh-seeds.md)
 - [A deletion waited for a file with older annotations of times](a-deletion-waited-for-older-times.md)
+- [Each change of leader let a deep cell grow](each-change-of-leader-let-a-deep-cell-grow.md)
+- [Many deep tables starved the cold ones](many-deep-tables-starved-the-cold-ones.md)
 - [A restore from a lagging copy lost merged rows](a-lagging-copy-loses-merged-rows.md)
 - [Five kinds of write still shared a name](writes-that-still-shared-a-name.md)
 - [An abandoned upload destroyed a committed file](an-abandoned-upload-destroyed-a-file.md)

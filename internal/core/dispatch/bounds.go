@@ -122,6 +122,7 @@ func (t *table) isBusy() bool {
 // forgetTable is for one that has no cells.
 func (d *Dispatcher) forgetTable(t *table) {
 	t.format.queue.remove(t)
+	t.setDoublings(0)
 	d.timers.remove(t)
 	d.tableRoster.remove(t)
 	delete(d.tables, t.ID())

@@ -23,6 +23,8 @@ const (
 	stepsPerTarget = 4
 	// A table's weight doubles at most so many times, which leaves every other table a share.
 	maxDoublings = 6
+	// All the deep tables of a shard together weigh no more than one such table, plus this much for each other table that waits.
+	deepWeightForEachOther = 7
 	// The runs a second that a cell takes when it is just above its target, and the fewest that it ever takes.
 	fastestRate, slowestRate = 1 << 16, 0.1
 	// A cell's writers may make up for this much time in which they did not ask.
@@ -42,8 +44,8 @@ type deepCell struct {
 	since time.Duration
 	slot  int
 	// So many of the runs above the target slow no writer: those that were imported, that came while the table was paused or
-	// no worker could merge them, or that a new leader found. Jobs take these away at half the rate of the others. So while
-	// the cell works them off, its writers may add half as many runs as are merged.
+	// no worker could merge them, or that a new leader has excused (founddepth.go). Jobs take these away at half the rate
+	// of the others. So while the cell works them off, its writers may add half as many runs as are merged.
 	excused int
 	// Writers take turns by these two counts of runs, as at a ticket counter. The first has risen at the cell's rate until countedAt.
 	allowed, claimed float64
@@ -84,11 +86,13 @@ func (d *Dispatcher) slowedLately(of *catalog.Table) bool {
 	return w != nil && d.now-w.neededAt < savingUpTime
 }
 
-// countFound notes that a scan has met so many runs of a cell which no job holds.
-func (d *Dispatcher) countFound(c *cell, runs int) {
-	if unknown := runs - c.waitingRuns; unknown > 0 {
+// countFound notes that a scan has met so many runs of a cell which no job holds. It reports whether that is news.
+func (d *Dispatcher) countFound(c *cell, runs int) bool {
+	unknown := runs - c.waitingRuns
+	if unknown > 0 {
 		d.changeDepth(c, unknown, unknown)
 	}
+	return unknown > 0
 }
 
 // countTaken notes a merge of so many runs into one.

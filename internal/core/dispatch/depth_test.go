@@ -9,7 +9,6 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
-	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -265,27 +264,78 @@ func TestAWriterThatFlushesSeldomAndNeverWaitsGetsItsShare(t *testing.T) {
 	}
 }
 
-func TestKnownBugEachChangeOfLeaderLetsADeepCellGrow(t *testing.T) {
-	depthAfter := func(changes int) int {
-		r := newRig(t, nil, "t")
-		for turn := range 6 {
-			if turn < changes {
-				r.lead()
-			}
-			r.withOneSlot(4*time.Second, func() {
-				for range 5 {
-					r.tryIngest(1, 0, 1)
-				}
-			})
+func TestChangesOfLeaderDoNotLetADeepCellGrow(t *testing.T) {
+	write := func(r *rig) {
+		for range 5 {
+			r.tryIngest(1, 0, 1)
 		}
-		return r.runsInWindow0()
 	}
-	var wrong error
-	steady, changing := depthAfter(0), depthAfter(6)
-	if steady > 1100 {
-		t.Fatalf("under one leader, the cell has %d runs", steady)
-	} else if changing > 1100 {
-		wrong = fmt.Errorf("the cell has %d runs, and %d under one leader", changing, steady)
+	for name, work := range map[string]func(*rig){
+		"one slot": func(r *rig) { r.withOneSlot(4*time.Second, func() { write(r) }) },
+		"the workers are busy elsewhere": func(r *rig) {
+			for end := r.now + 4*time.Second; r.now < end; r.pass(step) {
+				r.HearWorkers(1, []*wire.WorkerKind{{Format: "f"}})
+				write(r)
+			}
+		},
+	} {
+		depthAfter := func(changes int) int {
+			r := newRig(t, nil, "t")
+			for turn := range 30 {
+				if turn < changes {
+					r.lead()
+				}
+				r.HearWorkers(1, []*wire.WorkerKind{{Format: "f"}}) // Doors tell a new leader at once.
+				work(r)
+			}
+			return r.runsInWindow0()
+		}
+		steady, changing := depthAfter(0), depthAfter(30)
+		// Each leader lets a few ingests in before it has read the cell. With no job at all, nothing takes those away.
+		if steady > 1100 || changing > steady+30*DefaultTargetRuns/5 {
+			t.Errorf("%s: the cell has %d runs, and %d under one leader", name, changing, steady)
+		}
 	}
-	known.Bug(t, wrong)
+}
+
+func TestANewLeaderDoesNotStopAWriterForAnOutageOfTheWorkers(t *testing.T) {
+	r := newRig(t, nil, "t")
+	for ; r.now < 100*time.Second; r.pass(10 * step) {
+		r.tryIngest(1, 0, 1)
+	}
+	r.lead()
+	admitted := 0
+	r.withOneSlot(5*time.Second, func() {
+		if r.now%(10*step) == 0 && r.tryIngest(1, 0, 1) {
+			admitted++
+		}
+	})
+	if admitted < 45 {
+		t.Errorf("the writer began %d of 50 ingests", admitted)
+	}
+}
+
+func TestManyDeepTablesLeaveAColdOneItsSlots(t *testing.T) {
+	const deepTables = 20
+	names := []string{"cold"}
+	for i := range deepTables {
+		names = append(names, fmt.Sprint("deep", i))
+	}
+	r := newRig(t, nil, names...)
+	for window := range int64(100) {
+		r.ingest("cold", window, ones(10)...)
+	}
+	for _, name := range names[1:] {
+		r.ingest(name, 0, ones(2000)...)
+	}
+	cold := 0
+	for range 800 {
+		if tableOf(r.start()) == "cold" {
+			cold++
+		}
+	}
+	// It would have 38 if no table had priority.
+	if cold < 800/(1<<maxDoublings+deepWeightForEachOther+1) || cold > 25 {
+		t.Errorf("the cold table had %d of 800 jobs", cold)
+	}
 }

@@ -133,6 +133,6 @@ func (d *Dispatcher) explainDepth(t *table, found *findings) {
 	if c := t.deepCells.top(); c != nil && t.doublings > 0 {
 		found.add(tampv1.FindingKind_FINDING_KIND_DEEP,
 			"Partition %q, window %d has %d runs waiting to be merged, above the target of %d, so the table has %d times its usual share of slots.",
-			c.Partition, c.Window, c.waitingRuns, t.targetRuns(), 1<<t.doublings)
+			c.Partition, c.Window, c.waitingRuns, t.targetRuns(), 1<<t.boost())
 	}
 }

@@ -9,7 +9,7 @@
 // the same for each job whatever the size of the table. A slot goes to the table that is furthest behind in its share
 // of time (share.go). There the picker chooses runs (picker.go), and a large merge is divided into jobs (parts.go, slices.go).
 // Jobs that need the same packs follow each other to one worker (packmates.go).
-// A cell with too many runs gets more slots (depth.go), and its writers are slowed (writers.go).
+// A cell with too many runs gets more slots (depth.go, founddepth.go), and its writers are slowed (writers.go).
 // Jobs that fail are retried (retries.go) or split (narrowing.go), and workers that keep failing back off (failures.go).
 // Some jobs wait for a worker with more memory (room.go), or one that is known to be sound (witnesses.go), and a slow
 // worker is asked to make way for an idle one (stragglers.go). Where workers are often stopped, jobs are shorter (preemption.go).
@@ -63,6 +63,7 @@ type Dispatcher struct {
 // plans is all that a leader knows. It is zero on a follower.
 type plans struct {
 	leading     bool
+	ledAt       time.Duration
 	loggedAgeMs int64
 	asked       askedTokens
 
@@ -172,7 +173,7 @@ func New(c *catalog.Catalog) *Dispatcher {
 func (d *Dispatcher) Lead() {
 	d.followAge()
 	d.plans = plans{
-		leading: true, loggedAgeMs: d.catalog.AgeMs(),
+		leading: true, ledAt: d.now, loggedAgeMs: d.catalog.AgeMs(),
 		tables: map[catalog.TableID]*table{}, timers: newTableTimers(), retries: newRetries(),
 		walking: true, later: newLaterScans(), backlogs: map[catalog.TableID]*backlog{},
 		watched: watchedTables{tables: map[catalog.TableID]*watchedTable{}, leases: map[uint64]followedLease{}},
@@ -281,6 +282,8 @@ func (t *table) moveTo(to *format) {
 	from.ready.add(t.ready.negated())
 	to.ready.add(t.ready)
 	from.tentative, to.tentative = from.tentative-t.unsettled, to.tentative+t.unsettled
+	from.queue.countDeep(t.doublings, -1)
+	to.queue.countDeep(t.doublings, +1)
 	t.format, t.tag = to, 0
 	t.enqueue()
 }

@@ -33,7 +33,7 @@ func (d *Dispatcher) noteRuns(s *scan, runs []seenRun, endsCell bool) (work int)
 		t.dropHint(c)
 	}
 	if beginsCell {
-		s.waitingRuns = 0
+		s.waitingRuns, s.foundRuns, s.arrivals = 0, false, arrivals{}
 	}
 	c.spaceUntried, c.quietUntried = true, true
 	for i := range runs {
@@ -45,12 +45,16 @@ func (d *Dispatcher) noteRuns(s *scan, runs []seenRun, endsCell bool) (work int)
 			d.hintAtPair(t, c, s, run)
 		}
 		s.lastNumber, s.lastBytes = run.First, run.Bytes
+		s.arrivals.note(run, d.ageMs())
 		if !run.Full && !t.Reserved(run.Position) && !t.tentative.Has(run.Position) {
 			s.waitingRuns++
 		}
 	}
-	if len(c.hints) > 0 {
-		d.countFound(c, s.waitingRuns)
+	if len(c.hints) > 0 && d.countFound(c, s.waitingRuns) {
+		s.foundRuns = true
+	}
+	if endsCell && s.foundRuns {
+		d.keepLastRate(c, &s.arrivals)
 	}
 	hasBlock := slices.ContainsFunc(c.hints[:min(len(c.hints), maxRunsAtRest)], hint.isBlock)
 	if hasBlock {

@@ -82,8 +82,10 @@ type scan struct {
 	inCell     bool
 	lastNumber uint64
 	lastBytes  uint64
-	// How many of that cell's runs so far wait for a slot.
+	// How many of that cell's runs so far wait for a slot, whether those are more than the leader had counted, and how fast they came.
 	waitingRuns int
+	foundRuns   bool
+	arrivals    arrivals
 	// How many cells it has noted that only wait for time.
 	early int
 }

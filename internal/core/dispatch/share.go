@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"math/bits"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
@@ -34,7 +35,7 @@ type share struct {
 	// The table's index in the queue, plus one. It is 0 for a table that is not queued.
 	slot int
 
-	// How many times its weight is doubled, for its deepest cell.
+	// How many times its weight is doubled for its deepest cell, unless many tables are deep: see boost.
 	doublings int
 	// The attempts that have ended without a commit since the last one that committed.
 	vainAttempts int
@@ -64,6 +65,8 @@ type queue struct {
 	usualTime, usualElsewhere time.Duration
 	now                       time.Duration
 	pools                     []pool
+	// The tables that have a deep cell, and the sum of the factors by which their weights would rise for it.
+	deepTables, deepWeight int
 }
 
 func newQueue(now time.Duration) queue {
@@ -132,7 +135,25 @@ func (q *queue) next(pool string) *table {
 }
 
 func (t *table) weighed(d time.Duration) time.Duration {
-	return d / time.Duration(max(1, t.Spec().GetPolicy().GetWeight())<<t.doublings)
+	return d / time.Duration(max(1, t.Spec().GetPolicy().GetWeight())<<t.boost())
+}
+
+// boost returns how many times the table's weight is doubled now. If each of 500 deep tables had 64 times its weight, any other
+// table would get one job in 32,000. So once they outweigh the others, they all lose the same number of doublings, down to one.
+func (t *table) boost() int {
+	if t.doublings == 0 {
+		return 0
+	}
+	q := &t.format.queue
+	most := 1<<maxDoublings + deepWeightForEachOther*max(0, q.Len()-q.deepTables)
+	return max(1, t.doublings-bits.Len(uint((q.deepWeight-1)/most)))
+}
+
+// countDeep adds a table with so many doublings to the sums, or takes it away.
+func (q *queue) countDeep(doublings, sign int) {
+	if doublings > 0 {
+		q.deepTables, q.deepWeight = q.deepTables+sign, q.deepWeight+sign<<doublings
+	}
 }
 
 // setDoublings changes a table's weight. The slot time by which the table is ahead of its share is weighed anew,
@@ -141,10 +162,13 @@ func (t *table) setDoublings(doublings int) {
 	if doublings == t.doublings {
 		return
 	}
-	if clock := t.format.queue.clockFor(t); t.tag > clock {
-		t.tag = clock + (t.tag-clock)<<t.doublings>>doublings
-	}
+	q, before := &t.format.queue, t.boost()
+	q.countDeep(t.doublings, -1)
+	q.countDeep(doublings, +1)
 	t.doublings = doublings
+	if clock := q.clockFor(t); t.tag > clock {
+		t.tag = clock + (t.tag-clock)<<before>>t.boost()
+	}
 	t.requeue()
 }
 

@@ -31,6 +31,7 @@ func (d *Door) tellOfWorkers() {
 	}
 	d.toldOfWorkersAt = d.now
 	news := d.workerKinds()
+	d.lastWorkerKinds = news
 	ofSlicers := slices.DeleteFunc(slices.Clone(news), func(k *wire.WorkerKind) bool { return !strings.HasSuffix(k.GetFormat(), tampv1.SlicesCapability) })
 	for _, l := range d.links {
 		if l.workerKinds = ofSlicers; len(l.offers) > 0 {

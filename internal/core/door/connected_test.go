@@ -18,3 +18,17 @@ func TestALeaderWithNoJobHearsOfTheSlotsThatTakeSlices(t *testing.T) {
 		t.Errorf("it has heard of %v", k)
 	}
 }
+
+func TestANewLeaderHearsOfTheWorkersAtOnce(t *testing.T) {
+	r := newRig(t, 1)
+	r.report(0, 1, 0)
+	call := poll(1, "f")
+	call.GetPoll().Worker = "w"
+	r.call(r.open(1), call)
+	r.wait(tellWorkersEvery + tellWorkersEvery/4)
+	r.kinds = nil
+	r.report(0, 2, 0)
+	if r.Advance(r.now); len(r.kinds) != 1 {
+		t.Errorf("it has heard of %v", r.kinds)
+	}
+}

@@ -139,6 +139,7 @@ func (d *Door) Report(now time.Duration, from uint64, r *wire.Report) {
 	}
 	if r.GetTerm() != l.term || (gap && l.silent(now)) {
 		l.leader, l.term, l.mustPing = from, r.GetTerm(), true
+		l.workerKinds = d.lastWorkerKinds // Until a new leader hears of workers, it slows no writer.
 		for _, o := range l.ops {
 			if o != nil && o.abandoned {
 				l.remove(o)

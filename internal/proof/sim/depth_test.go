@@ -98,6 +98,32 @@ func TestACellStaysBoundedWhileItsWritersOutrunTheWorkers(t *testing.T) {
 	}
 }
 
+// The load is the same, and the lead changes every 2 s.
+func TestACellStaysBoundedThroughChangesOfLeader(t *testing.T) {
+	t.Parallel()
+	const target, lasting = 10, 24 * time.Second
+	for seed := range uint64(3) {
+		w := newQuickWorld(seed, &tampv1.Policy{FanIn: 4, QuietMs: 1500, TargetRuns: target}, lasting)
+		w.plan.blocks, w.plan.slots, w.plan.fleet.rowTime = seed%2 == 0, 1, 100*ms
+		w.after(2*time.Second, func() {
+			for i := range 4 {
+				w.keepWriting(fmt.Sprint("flood", i), "deep", 20*ms, lasting, w.oneRow)
+			}
+		})
+		for at := 4 * time.Second; at < lasting; at += 2 * time.Second {
+			w.after(at, func() { w.handOver(nil) })
+		}
+		deepest := 0
+		w.watchPartition("deep", func(runs []*tampv1.Run) { deepest = max(deepest, len(runs)) })
+		w.play()
+		if w.err != nil {
+			t.Errorf("seed %d: %.600v", seed, w.err)
+		} else if leaders := len(w.groups[0].leaders); deepest > 300 || leaders < 5 {
+			t.Errorf("seed %d: the cell had %d runs under %d leaders", seed, deepest, leaders)
+		}
+	}
+}
+
 // addCells ingests one-row runs into a table at once, so many in each window.
 func (c *client) addCells(table string, cells, runsInEach int) {
 	c.call(&tampv1.Call{Request: &tampv1.Call_BeginIngest{BeginIngest: &tampv1.BeginIngestRequest{Table: table}}}, func(a *tampv1.Answer) {
