@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/quarrystone/tamp/format"
 	"github.com/quarrystone/tamp/format/internal/prefix"
 )
 
@@ -56,6 +57,23 @@ func (b *blockBuilder) put(key []byte, shared, trailerLength int, trailer uint64
 	b.lastTrailerAt, at = at, at+trailerLength
 	at += copy(out[at:], value)
 	b.bytes = out[:at]
+}
+
+// putSmall is put for a plain value, if that and the key's own bytes are so short that no call is needed to copy them.
+func (b *blockBuilder) putSmall(row *format.Entry) (isSmall bool) {
+	const most = 16
+	at, own, value := len(b.bytes), row.Key[row.Shared:], row.Value
+	if b.untilRestart == 0 || row.Shared >= 0x80 || len(own) > most || len(value) > most || min(cap(own), cap(value)) < most || cap(b.bytes)-at < 4*most {
+		return false
+	}
+	out, trailerAt := (*[4 * most]byte)(b.bytes[at:at+4*most]), 3+len(own)
+	out[0], out[1], out[2] = byte(row.Shared), byte(len(own)+trailerBytes), byte(len(value))
+	*(*[most]byte)(out[3:]) = [most]byte(own[:most])
+	binary.LittleEndian.PutUint64(out[trailerAt:], kindSet)
+	*(*[most]byte)(out[trailerAt+trailerBytes:]) = [most]byte(value[:most])
+	b.bytes, b.lastTrailerAt = b.bytes[:at+trailerAt+trailerBytes+len(value)], at+trailerAt
+	b.untilRestart--
+	return true
 }
 
 func (b *blockBuilder) setLastTrailer(trailer uint64) {

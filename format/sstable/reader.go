@@ -121,6 +121,16 @@ func (r *rowReader) NextRows(into *format.Batch) error {
 	}
 	rows, free, last, n := into.Rows[:cap(into.Rows)], into.Bytes, r.entries.key, 0
 	for ; n < len(rows) && r.entries.more(); n++ {
+		if n > 0 && r.table.version < versionValuePrefix {
+			added, used := r.nextSmallRows(rows[n:], into.Bytes, len(into.Bytes)-len(free), len(last))
+			if added > 0 {
+				n, free = n+added, free[used:]
+				last = rows[n-1].Key[:len(rows[n-1].Key)+trailerBytes]
+			}
+			if n == len(rows) || !r.entries.more() {
+				break
+			}
+		}
 		rest := r.entries.rest
 		shared, own, err := r.entries.parse(len(last))
 		if err != nil {
@@ -131,7 +141,8 @@ func (r *rowReader) NextRows(into *format.Batch) error {
 			r.entries.rest = rest
 			break
 		} else if size > len(free) {
-			free = make([]byte, size)
+			into.Bytes = make([]byte, size)
+			free = into.Bytes
 		}
 		key := free[:size]
 		copy(key, last[:shared])
@@ -143,6 +154,43 @@ func (r *rowReader) NextRows(into *format.Batch) error {
 	}
 	into.Rows, r.entries.key = rows[:n], append(r.entries.key[:0], last...)
 	return nil
+}
+
+// Parts of a key of up to this size are copied whole, in a few instructions and with no call.
+const smallPartBytes = 64
+
+// nextSmallRows is NextRows for plain values with short keys, and stops at any other row. It builds the keys in memory from
+// an offset on, at which the last one ends.
+func (r *rowReader) nextSmallRows(rows []format.Entry, memory []byte, start, lastBytes int) (added, used int) {
+	type part = [smallPartBytes]byte
+	data, at, end := r.entries.rest, 0, start
+	for ; added < len(rows) && at+3+smallPartBytes <= len(data) && end+2*smallPartBytes <= len(memory); added++ {
+		entry := (*[3 + smallPartBytes]byte)(data[at:])
+		shared, own, valueBytes := int(entry[0]), int(entry[1]), int(entry[2])
+		valueAt := at + 3 + own
+		if shared > min(lastBytes, smallPartBytes) || own > smallPartBytes || own < trailerBytes || entry[3+own-trailerBytes] != kindSet ||
+			valueBytes >= 0x80 || valueAt+valueBytes > len(data) {
+			break
+		}
+		key := (*[2 * smallPartBytes]byte)(memory[end:])
+		copyPart((*part)(key[:]), (*part)(memory[end-lastBytes:]))
+		copyPart((*part)(key[shared:]), (*part)(entry[3:]))
+		row := &rows[added]
+		row.Key, row.Value = key[:shared+own-trailerBytes], data[valueAt:valueAt+valueBytes]
+		row.Deleted, row.Older, row.Origin, row.Shared = false, true, r.origin, shared
+		at, end, lastBytes = valueAt+valueBytes, end+shared+own, shared+own
+	}
+	r.entries.rest = data[at:]
+	return added, end - start
+}
+
+// copyPart may be given parts that overlap, if to is the later. Only the bytes before the overlap then arrive as they were.
+func copyPart(to, from *[smallPartBytes]byte) {
+	type quarter = [smallPartBytes / 4]byte
+	*(*quarter)(to[:]) = quarter(from[:])
+	*(*quarter)(to[16:]) = quarter(from[16:])
+	*(*quarter)(to[32:]) = quarter(from[32:])
+	*(*quarter)(to[48:]) = quarter(from[48:])
 }
 
 // fill reads on until the open block has a row left.

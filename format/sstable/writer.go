@@ -129,7 +129,9 @@ func (w *writer) addPlain(rows []*format.Entry) (added int) {
 		if row.Deleted || row.Origin != nil || row.Shared == len(row.Key) || w.endsBlockBefore(row) {
 			break
 		}
-		w.data.put(row.Key, row.Shared, trailerBytes, kindSet, row.Value)
+		if !w.data.putSmall(row) {
+			w.data.put(row.Key, row.Shared, trailerBytes, kindSet, row.Value)
+		}
 		digest, keyBytes, valueBytes = digest+row.Digest, keyBytes+len(row.Key)+trailerBytes, valueBytes+len(row.Value)
 	}
 	if added > 0 {
