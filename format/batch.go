@@ -108,7 +108,9 @@ func (q *queue) push(row *Row, shared int) (hadRoom bool) {
 // drain returns the rows with their digests. They last until the next push.
 func (q *queue) drain() []*Entry {
 	rows := q.order[:q.count]
-	hashRows(q.rows[:q.count])
+	for _, e := range rows {
+		e.Digest = e.Hash()
+	}
 	q.count, q.bytes = 0, q.bytes[:0]
 	return rows
 }

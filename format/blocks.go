@@ -150,7 +150,6 @@ func checkBlock(from BatchReader, block *Block) error {
 		if err := batch.fill(from); err != nil {
 			return fmt.Errorf("reading a block: %w", err)
 		}
-		hashRows(batch.Rows)
 		for i := range batch.Rows {
 			e := &batch.Rows[i]
 			_, order := e.compareWith(last, i > 0)
@@ -158,7 +157,7 @@ func checkBlock(from BatchReader, block *Block) error {
 				return errWrongDescription
 			}
 			last = e.Key
-			found.Add(e.sum(e.Digest))
+			found.Add(e.sum(e.Hash()))
 		}
 		held = append(held[:0], last...)
 	}

@@ -32,15 +32,12 @@ type Row struct {
 
 // Hash is what the row adds to a file's digest. Digests are stored, so it must never change.
 func (r *Row) Hash() uint64 {
-	if r.Deleted {
-		return rowHash(xxhash.Sum64(r.Key), 0)
+	h := xxhash.Sum64(r.Key)
+	if !r.Deleted {
+		h += bits.RotateLeft64(xxhash.Sum64(r.Value), 31)
 	}
-	return rowHash(xxhash.Sum64(r.Key), xxhash.Sum64(r.Value))
-}
-
-func rowHash(ofKey, ofValue uint64) uint64 {
 	// Without a step that is not linear, a sum would not notice two rows trading values.
-	hi, lo := bits.Mul64(ofKey+bits.RotateLeft64(ofValue, 31), 0x9e3779b97f4a7c15)
+	hi, lo := bits.Mul64(h, 0x9e3779b97f4a7c15)
 	return hi ^ lo
 }
 

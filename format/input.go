@@ -256,12 +256,14 @@ func (c *cursor) holdKey(key []byte) {
 
 // count hashes the rows of a new batch, and adds them to the file's totals.
 func (c *cursor) count() error {
-	for i := 0; c.rule.AppendOnly && i < len(c.ahead); i++ {
-		if c.ahead[i].Deleted {
+	for i := range c.ahead {
+		e := &c.ahead[i]
+		if e.Deleted && c.rule.AppendOnly {
 			return fmt.Errorf("row %d is a tombstone, in an append-only table", c.rows+uint64(i)+1)
 		}
+		e.Digest = e.Hash()
+		c.digest += e.Digest
 	}
-	c.digest += hashRows(c.ahead)
 	if c.rows += uint64(len(c.ahead)); c.rows > c.in.file.Rows {
 		return fmt.Errorf("it has more than its declared %d rows", c.in.file.Rows)
 	}

@@ -174,7 +174,11 @@ func (r *rowReader) nextSmallRows(rows []format.Entry, memory []byte, start, las
 		}
 		key := (*[2 * smallPartBytes]byte)(memory[end:])
 		copyPart((*part)(key[:]), (*part)(memory[end-lastBytes:]))
-		copyPart((*part)(key[shared:]), (*part)(entry[3:]))
+		if own <= 16 {
+			*(*[16]byte)(key[shared:]) = [16]byte(entry[3:])
+		} else {
+			copyPart((*part)(key[shared:]), (*part)(entry[3:]))
+		}
 		row := &rows[added]
 		row.Key, row.Value = key[:shared+own-trailerBytes], data[valueAt:valueAt+valueBytes]
 		row.Deleted, row.Older, row.Origin, row.Shared = false, true, r.origin, shared
