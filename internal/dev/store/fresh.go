@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/gofiber/fiber/v3"
+	"github.com/valyala/fasthttp"
 )
 
 // A store that starts without its disk makes its bucket anew, and looks like any other to a writer. The cluster finds out
@@ -24,27 +24,28 @@ var (
 	claimOfACluster = regexp.MustCompile(`/chain/(check-|.*\.checkpoint$)`)
 )
 
-// holdFilesOfTables returns a middleware that does so for at most some time from now.
-func holdFilesOfTables(ctx context.Context, limit time.Duration, log *slog.Logger) fiber.Handler {
+// holdFilesOfTables returns a handler that does so for at most some time from now.
+func holdFilesOfTables(ctx context.Context, limit time.Duration, log *slog.Logger, next fasthttp.RequestHandler) fasthttp.RequestHandler {
 	holding, end := context.WithTimeout(ctx, limit)
 	tell := sync.OnceFunc(func() {
 		log.Warn("this store began with an empty folder, and no cluster has taken it, so uploads of tables' files wait. If it should have data, mount its disk", "for_at_most", limit)
 	})
-	return func(c fiber.Ctx) error {
-		if holding.Err() != nil || c.Method() != http.MethodPut && c.Method() != http.MethodPost {
-			return c.Next()
+	return func(c *fasthttp.RequestCtx) {
+		if holding.Err() != nil || !c.IsPut() && !c.IsPost() {
+			next(c)
+			return
 		}
-		claims := claimOfACluster.MatchString(c.Path())
-		if !claims && fileOfATable.MatchString(c.Path()) {
+		claims := claimOfACluster.Match(c.Path())
+		if !claims && fileOfATable.Match(c.Path()) {
 			tell()
 			if <-holding.Done(); ctx.Err() != nil {
-				return c.SendStatus(http.StatusServiceUnavailable)
+				c.SetStatusCode(http.StatusServiceUnavailable)
+				c.SetConnectionClose() // The body has not been read.
+				return
 			}
 		}
-		err := c.Next()
-		if claims && err == nil && c.Response().StatusCode() == http.StatusOK {
+		if next(c); claims && c.Response.StatusCode() == http.StatusOK {
 			end()
 		}
-		return err
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/gofiber/fiber/v3"
 	"github.com/valyala/fasthttp"
 
 	"github.com/quarrystone/tamp/internal/packname"
@@ -29,19 +28,17 @@ func TestANewBucketTakesNoFileOfATableUntilAClusterTakesItOrAnyLeaseHasEnded(t *
 		"after a check that had no right": {refused: "/b/tamp/chain/check-20f9f5550d050894/3", path: file, waits: limit},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			app := fiber.New()
-			app.Use(holdFilesOfTables(t.Context(), limit, slog.New(slog.DiscardHandler)), func(request fiber.Ctx) error {
-				if request.Path() == c.refused {
-					request.Status(http.StatusForbidden)
+			handle := holdFilesOfTables(t.Context(), limit, slog.New(slog.DiscardHandler), func(request *fasthttp.RequestCtx) {
+				if string(request.Path()) == c.refused {
+					request.SetStatusCode(http.StatusForbidden)
 				}
-				return nil
 			})
 			began := time.Now()
 			for _, path := range []string{c.before + c.refused, c.path} {
 				var request fasthttp.RequestCtx
 				request.Request.Header.SetMethod(http.MethodPut)
 				request.Request.SetRequestURI(path)
-				app.Handler()(&request)
+				handle(&request)
 			}
 			if waited := time.Since(began); waited != c.waits {
 				t.Errorf("%s: it waited for %v", name, waited)

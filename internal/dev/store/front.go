@@ -11,9 +11,9 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/gofiber/fiber/v3"
 	"github.com/valyala/fasthttp"
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
@@ -41,37 +41,35 @@ type front struct {
 	*backend
 	accessKey, secretKey string
 	signer               sigv4.Signer
+	gateway              fasthttp.RequestHandler
+	// writes counts the PUTs that it has taken and not yet answered.
+	writes atomic.Int32
 }
 
-func newFront(b *backend, accessKey, secretKey string) *front {
-	return &front{backend: b, accessKey: accessKey, secretKey: secretKey}
+func newFront(b *backend, accessKey, secretKey string, gateway fasthttp.RequestHandler) *front {
+	return &front{backend: b, accessKey: accessKey, secretKey: secretKey, gateway: gateway}
 }
 
 // errUnusual means that the front has changed nothing, and leaves the request to versitygw.
 var errUnusual = errors.New("the request is not for the front")
 
-func (f *front) handle(ctx fiber.Ctx) error {
-	r, ok := f.recognize(ctx.Request())
-	if !ok {
-		return ctx.Next()
-	}
-	var err error
-	if ctx.Method() == http.MethodPut {
+func (f *front) handle(ctx *fasthttp.RequestCtx) {
+	err := errUnusual
+	if r, ok := f.recognize(&ctx.Request); ok && r.method == http.MethodPut {
 		err = f.put(ctx, r)
-	} else {
-		err = f.get(ctx.Response(), r)
-	}
-	if err == nil {
-		return nil
+	} else if ok {
+		err = f.get(&ctx.Response, r)
 	}
 	if errors.Is(err, errUnusual) {
-		return ctx.Next()
+		f.gateway(ctx)
+	} else if err != nil {
+		refusal := s3err.GetAPIError(s3err.ErrInternalError)
+		if smalldb.IsFull(err) {
+			refusal = s3err.GetAPIError(s3err.ErrNoSpaceLeftOnDevice)
+		}
+		ctx.SetStatusCode(refusal.HTTPStatusCode)
+		ctx.SetBody(refusal.XMLBody(utils.NewS3RequestID(), utils.NewS3HostID()))
 	}
-	refusal := s3err.GetAPIError(s3err.ErrInternalError)
-	if smalldb.IsFull(err) {
-		refusal = s3err.GetAPIError(s3err.ErrNoSpaceLeftOnDevice)
-	}
-	return ctx.Status(refusal.HTTPStatusCode).Send(refusal.XMLBody(utils.EnsureRequestIDs(ctx)))
 }
 
 // A plainRequest is one that the front may answer. A header that it lacks is empty.
@@ -147,7 +145,7 @@ func needsEscaping(r rune) bool {
 func (f *front) get(response *fasthttp.Response, r plainRequest) error {
 	head := r.method == http.MethodHead
 	first, last, ranged := parseRange(r.wanted)
-	if head && r.wanted != "" || !head && !ranged {
+	if head && r.wanted != "" || !head && !ranged || r.size > 0 { // Only versitygw would read a body to its end.
 		return errUnusual
 	}
 	buffer := borrow(0)
@@ -218,20 +216,25 @@ func parseRange(text string) (first, last int64, ok bool) {
 	return int64(a), int64(b), ok && errA == nil && errB == nil
 }
 
-func (f *front) put(ctx fiber.Ctx, r plainRequest) error {
-	body, _ := utils.ContextKeyBodyReader.Get(ctx).(io.Reader)
+func (f *front) put(ctx *fasthttp.RequestCtx, r plainRequest) error {
+	body := ctx.RequestBodyStream()
 	if f.small == nil || r.size <= 0 || r.size > maxFrontWrite || body == nil || r.contentType != usualType || r.crc == "" {
+		return errUnusual
+	}
+	defer f.writes.Add(-1)
+	if f.writes.Add(1) > maxRequests {
 		return errUnusual
 	}
 	buffer := borrow(r.size)
 	defer buffers.Put(buffer)
-	if _, err := io.ReadFull(body, *buffer); err != nil {
+	_, err := io.ReadFull(&arrivingBody{from: body, conn: ctx.Conn(), patience: bodySilence}, *buffer)
+	if _ = ctx.Conn().SetReadDeadline(time.Time{}); err != nil {
+		ctx.SetConnectionClose()
 		return err
 	}
-	err := f.store(&ctx.Response().Header, r, *buffer)
-	if errors.Is(err, errUnusual) {
+	if err = f.store(&ctx.Response.Header, r, *buffer); errors.Is(err, errUnusual) {
 		// versitygw reads the body from here.
-		utils.ContextKeyBodyReader.Set(ctx, bytes.NewReader(bytes.Clone(*buffer)))
+		ctx.Request.SetBodyStream(bytes.NewReader(bytes.Clone(*buffer)), r.size)
 	}
 	return err
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/valyala/fasthttp"
 	"github.com/versity/versitygw/auth"
 	"github.com/versity/versitygw/backend/meta"
 	"github.com/versity/versitygw/backend/posix"
@@ -36,7 +37,7 @@ import (
 const Region = "us-east-1"
 
 const (
-	// Requests past maxRequests are answered with SlowDown.
+	// versitygw answers requests past maxRequests with SlowDown. The front takes as many writes, and passes on any more.
 	maxRequests    = 8192
 	maxConnections = 65536
 	// Each call into the file system holds a thread.
@@ -150,7 +151,10 @@ func Run(ctx context.Context, cfg Config) error {
 }
 
 func serve(ctx context.Context, cfg Config, address string, files *backend) error {
-	ready := func() {
+	prepare := func(server *fasthttp.Server) {
+		server.WriteBufferSize = writeBufferBytes
+		server.Handler = holdFilesOfTables(ctx, cfg.HoldWhenNew, cmp.Or(cfg.Logger, slog.Default()),
+			newFront(files, cfg.AccessKey, cfg.SecretKey, server.Handler).handle)
 		if cfg.Ready != nil {
 			cfg.Ready(address)
 		}
@@ -169,11 +173,9 @@ func serve(ctx context.Context, cfg Config, address string, files *backend) erro
 		MaxRequests:       maxRequests,
 		MultipartMaxParts: 10000,
 		S3Options: []s3api.Option{
-			s3api.WithOnListen(ready),
-			s3api.WithMiddleware("/", holdFilesOfTables(ctx, cfg.HoldWhenNew, cmp.Or(cfg.Logger, slog.Default()))),
+			beforeServing(prepare),
 			s3api.WithMiddleware("/", receiveBody),
 			s3api.WithMiddleware("/", refuseConditionalCopy),
-			s3api.WithMiddleware("/", newFront(files, cfg.AccessKey, cfg.SecretKey).handle),
 		},
 	})
 }
