@@ -2,11 +2,13 @@ package s3store
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -106,6 +108,46 @@ func TestALateUploadOfSeveralMegabytesIsSentAgain(t *testing.T) {
 		synctest.Wait()
 		if copies := requests - calls; copies > calls/stallEvery {
 			t.Errorf("%d uploads were sent twice, of which only %d were late", copies, calls/stallEvery)
+		}
+	})
+}
+
+// A close store's writes wait for its disk, and in a burst all its answers queue. Neither makes it a distant one.
+func TestABusyStoreThatIsCloseGetsACopyOnlyOfAStalledUpload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const calls, stalled = 500, 300
+		var writes atomic.Int32
+		s := openInProcess(t, func(w http.ResponseWriter, r *http.Request) {
+			wait := time.Millisecond
+			if r.Method == http.MethodPut {
+				switch number := writes.Add(1); {
+				case number == stalled:
+					wait = 25 * time.Second
+				case number%50 == 0:
+					wait = 400 * time.Millisecond
+				default:
+					wait = 20 * time.Millisecond
+				}
+			}
+			sleep(r.Context(), wait)
+			w.Header().Set("ETag", `"x"`)
+			w.Header().Set("Content-Length", "0")
+		})
+		if _, err := s.Stat(t.Context(), "t/input"); err != nil {
+			t.Fatal(err)
+		}
+		for i := range calls {
+			began := time.Now()
+			if _, err := s.PutFresh(hedge.AllowWrites(t.Context()), fmt.Sprint("t/a-", i), strings.NewReader("bytes"), 5); err != nil {
+				t.Fatal(err)
+			}
+			if took := time.Since(began); took > 3*time.Second {
+				t.Errorf("upload %d took %v", i, took)
+			}
+		}
+		synctest.Wait()
+		if copies := writes.Load() - calls; copies != 1 {
+			t.Errorf("%d uploads were sent twice, and each leaves an orphan, but only one had stalled", copies)
 		}
 	})
 }

@@ -20,6 +20,9 @@ const (
 	leastSamples = 4
 	// A server that can answer this fast is close. If it is late, it has a queue, which copies would lengthen.
 	closeTime = 5 * time.Millisecond
+	// In a burst, even the quickest of a close server's latest answers may be slow. So for a while after any quick answer,
+	// a request is copied only if it seems to have stalled.
+	closeFor, stalledTime = 10 * time.Minute, 2 * time.Second
 )
 
 // A Budget bounds the copies that one server gets. The zero value is ready for concurrent use.
@@ -27,6 +30,8 @@ type Budget struct {
 	mu sync.Mutex
 	// earned is in requests.
 	earned int
+	// closeUntil is in Unix nanoseconds.
+	closeUntil atomic.Int64
 }
 
 func (b *Budget) earn() {
@@ -77,16 +82,21 @@ func (t *Times) add(took time.Duration) {
 // The other call's context ends, and discard gets any answer that it still gives. The winner's lasts until ctx ends, as it must.
 func Do[T any](ctx context.Context, budget *Budget, times *Times, send func(context.Context) (T, error), discard func(T)) (T, error) {
 	budget.earn()
-	began, late := time.Now(), cmp.Or(LimitOf(ctx), time.Duration(times.late.Load()))
+	began, late := time.Now(), time.Duration(times.late.Load())
+	if late != 0 && began.UnixNano() < budget.closeUntil.Load() {
+		late = max(late, stalledTime)
+	}
 	var answer T
 	var err error
-	if late == 0 {
+	if late = cmp.Or(LimitOf(ctx), late); late == 0 {
 		answer, err = send(ctx)
 	} else {
 		answer, err = race(ctx, budget, late, send, discard)
 	}
-	if err == nil {
-		times.add(time.Since(began))
+	if took := time.Since(began); err == nil {
+		if times.add(took); took < closeTime {
+			budget.closeUntil.Store(began.Add(closeFor).UnixNano())
+		}
 	}
 	return answer, err
 }
