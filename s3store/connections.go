@@ -79,10 +79,7 @@ func (c *connection) abort() { _ = c.tcp.Close() }
 // isQuiet reports whether the server has neither closed an idle connection nor sent anything. If not, the connection is spoiled.
 func (c *connection) isQuiet() (quiet bool) {
 	if raw, err := c.tcp.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) {
-			_, err := syscall.Read(int(fd), make([]byte, 1)) // Go's sockets never block.
-			quiet = errors.Is(err, syscall.EAGAIN)
-		})
+		_ = raw.Control(func(fd uintptr) { quiet = errors.Is(socket.DiscardByte(fd), syscall.EAGAIN) })
 	}
 	return quiet
 }

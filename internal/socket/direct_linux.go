@@ -81,6 +81,14 @@ func (d *direction) write(fd uintptr) (done bool) {
 	return d.errno != syscall.EAGAIN
 }
 
+// DiscardByte reads a byte from one of Go's sockets, which never block. Like [Direct], it does not tell the scheduler.
+func DiscardByte(fd uintptr) error {
+	if _, errno := transfer(syscall.SYS_READ, fd, make([]byte, 1)); errno != 0 {
+		return errno
+	}
+	return nil
+}
+
 func transfer(call, fd uintptr, p []byte) (int, syscall.Errno) {
 	for {
 		n, _, errno := syscall.RawSyscall(call, fd, uintptr(unsafe.Pointer(&p[0])), uintptr(len(p))) //nolint:gosec // The kernel needs the address.
