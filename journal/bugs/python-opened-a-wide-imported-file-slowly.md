@@ -1,13 +1,13 @@
 # Python opened a wide imported file slowly
 
-**Found by** a model that tested the unchanged programs.
+**Found by** a model that tested the unchanged programs. No release had it.
 
-**How it showed.** A read of a file of pyarrow's with 501 columns and 50 row groups took 3.5 s of CPU, and 0.2 s in the sixth release. No release had this bug.
+**How it showed.** A read by key from a file of 501 columns and 50 row groups took 1.1 s of CPU or more, where the sixth release took 0.2 s.
 
-**Cause.** Python now believes no other writer's statistics. To take them out of a footer, it decoded and encoded all of that, which took 2.5 s.
+**Cause.** Python read every field of every page header, and of every chunk in the footer, one at a time.
 
-**Fix.** The fields are cut out of the encoded bytes, in 0.3 s.
+**Fix.** [Regular expressions](../python-uploads-and-wide-files.md#a-wide-imported-file) read the usual forms.
 
-**Cost.** Such a file still takes about five times the sixth release's CPU to open, until a merge rewrites it. Half of that is [counting the values in its pages](python-stopped-at-an-empty-page.md).
+**Cost.** That read still takes 0.5 s, for checks that the sixth release did not make.
 
-**Test.** `test_cutting_bytes_equals_cutting_values` checks the cutting. Nothing tests the speed.
+**Test.** `test_a_usual_file_is_not_read_field_by_field`.

@@ -3,6 +3,7 @@
 import configparser
 import contextlib
 import os
+import socket
 import ssl
 import threading
 from collections.abc import Iterator, Mapping
@@ -81,32 +82,51 @@ def s3_client(settings: dict[str, Any], variables: dict[str, str]) -> Any:
     """Takes the arguments of pyarrow's S3FileSystem. Returns a client of botocore's with its keys, trust and proxy."""
     from botocore import UNSIGNED
 
-    endpoint = settings["endpoint_override"]
-    if endpoint and "://" not in endpoint:
-        endpoint = f"{settings['scheme']}://{endpoint}"
     addressing = "virtual" if settings.get("force_virtual_addressing") else "path"
     config = NO_TRAILERS | {
         "signature_version": UNSIGNED if settings.get("anonymous") else None,
         "s3": {"addressing_style": addressing, "payload_signing_enabled": False, "use_accelerate_endpoint": False},
         "ignore_configured_endpoint_urls": True,
     }
-    keys = _keys_of_role(settings, variables) if settings.get("role_arn") else settings
     client = _aws_client(
         "s3",
         config,
         variables,
         region_name=settings["region"] or None,
-        endpoint_url=endpoint or None,
-        aws_access_key_id=keys.get("access_key"),
-        aws_secret_access_key=keys.get("secret_key"),
-        aws_session_token=keys.get("session_token") or None,
+        endpoint_url=endpoint_of(settings) or None,
+        **_given_keys(settings, variables),
     )
-    connections = _connections(settings)
+    connections = connections_of(settings)
     client.meta.events.register("before-send", lambda request, **_: connections.send(request))
     return client
 
 
-def _connections(settings: dict[str, Any]) -> Any:
+def endpoint_of(settings: dict[str, Any]) -> str:
+    endpoint: str = settings["endpoint_override"]
+    return f"{settings['scheme']}://{endpoint}" if endpoint and "://" not in endpoint else endpoint
+
+
+def credentials_of(settings: dict[str, Any], variables: dict[str, str]) -> Any:
+    """Returns the credentials that s3_client would sign with, or None if it would not sign."""
+    from botocore.credentials import Credentials
+
+    if settings.get("anonymous"):
+        return None
+    if not (keys := _given_keys(settings, variables) or _keys_in_environment()):
+        session, keys = _session(variables)
+        if not keys:
+            with metadata_only_if_configured():
+                return session.get_credentials()
+    return Credentials(*(keys[name.lower()] for name in _KEYS))
+
+
+def _given_keys(settings: dict[str, Any], variables: dict[str, str]) -> dict[str, str | None]:
+    keys = _keys_of_role(settings, variables) if settings.get("role_arn") else settings
+    values = (keys.get(name) or "" for name in ("access_key", "secret_key", "session_token"))
+    return _keys_among(dict(zip(map(str.lower, _KEYS), values, strict=True)))
+
+
+def connections_of(settings: dict[str, Any]) -> Any:
     """pyarrow trusts a file of authorities and a folder of them, and ignores HTTP_PROXY. botocore takes no folder."""
     from botocore.httpsession import URLLib3Session
 
@@ -129,6 +149,8 @@ def _connections(settings: dict[str, Any]) -> Any:
         proxies=proxies,
         timeout=(_CONNECT_SECONDS, REQUEST_SECONDS),
         max_pool_connections=_CONNECTIONS,
+        # Otherwise a small body waits about 40 ms, until the store's system has acknowledged the headers before it.
+        socket_options=[(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)],
     )
 
 
@@ -146,10 +168,8 @@ def _keys_of_role(settings: dict[str, Any], variables: dict[str, str]) -> dict[s
 
 
 def _aws_client(service: str, config: dict[str, Any], variables: dict[str, str], **arguments: Any) -> Any:
-    """botocore is slow to load, so that waits for its first use. The variables choose the profile."""
+    """botocore is slow to load, so that waits for its first use."""
     import botocore.config
-    import botocore.exceptions
-    import botocore.session
 
     settings = botocore.config.Config(
         connect_timeout=_CONNECT_SECONDS,
@@ -157,6 +177,20 @@ def _aws_client(service: str, config: dict[str, Any], variables: dict[str, str],
         retries={"mode": "standard", "total_max_attempts": 1},
         **config,
     )
+    session, keys = _session(variables)
+    arguments = keys | arguments
+    with metadata_only_if_configured():
+        if service == "s3" and not arguments.get("aws_access_key_id") and not session.get_credentials():
+            # With no keys, pyarrow too asks unsigned, and so uses a bucket that is open to all.
+            settings = settings.merge(botocore.config.Config(signature_version=botocore.UNSIGNED))
+        trust = ssl.get_default_verify_paths().cafile or True  # It is pyarrow's, whatever AWS_CA_BUNDLE says.
+        return session.create_client(service, config=settings, verify=trust, **arguments)
+
+
+def _session(variables: dict[str, str]) -> tuple[Any, dict[str, str | None]]:
+    """The variables choose the profile. Also returns the keys, if any, to use in place of the session's own."""
+    import botocore.exceptions
+    import botocore.session
 
     def session_of(**chosen: str | None) -> Any:
         return botocore.session.Session({name: (None, None, value, None) for name, value in chosen.items()})
@@ -166,22 +200,19 @@ def _aws_client(service: str, config: dict[str, Any], variables: dict[str, str],
     session = session_of(
         profile=profile, config_file=variables.get("AWS_CONFIG_FILE", "~/.aws/config"), credentials_file=credentials
     )
-    # pyarrow reads only these three of the environment. botocore would also heed a stale token or time of expiry.
-    keys = _keys_among({name.lower(): value for name, value in aws_keys().items()})
+    keys = _keys_in_environment()
     try:
         session.get_scoped_config()
     except (botocore.exceptions.ProfileNotFound, botocore.exceptions.ConfigParseError):
         # pyarrow goes on with the keys that it can find.
         session = session_of(profile=None, config_file=os.devnull, credentials_file=os.devnull)
         keys = keys or _keys_in_file(credentials, profile or "default")
-    if not arguments.get("aws_access_key_id"):
-        arguments |= keys
-    with metadata_only_if_configured():
-        if service == "s3" and not arguments["aws_access_key_id"] and not session.get_credentials():
-            # With no keys, pyarrow too asks unsigned, and so uses a bucket that is open to all.
-            settings = settings.merge(botocore.config.Config(signature_version=botocore.UNSIGNED))
-        trust = ssl.get_default_verify_paths().cafile or True  # It is pyarrow's, whatever AWS_CA_BUNDLE says.
-        return session.create_client(service, config=settings, verify=trust, **arguments)
+    return session, keys
+
+
+def _keys_in_environment() -> dict[str, str | None]:
+    """pyarrow reads only three variables. botocore would also heed a stale token or time of expiry."""
+    return _keys_among({name.lower(): value for name, value in aws_keys().items()})
 
 
 def _keys_among(entries: Mapping[str, str]) -> dict[str, str | None]:

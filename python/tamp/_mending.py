@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from . import _seal, _thrift
+from . import _seal, _thrift, _usual
 from ._columns import holds, is_unusual_json, is_view, plain, stores
 
 # The numbers of fields in parquet.thrift.
@@ -15,6 +15,13 @@ _FILE_ROWS, _COLUMN_INDEX = 3, 6  # The index's length follows its offset.
 _TYPE, _VALUES, _NULL_COUNT = 1, 5, 3
 _MAX_VALUE, _MIN_VALUE = 5, 6
 _FLOAT_TYPES = 4, 5
+# In a chunk's metadata, the statistics are followed by those of encodings, sizes and shapes, and by the Bloom filter.
+_LAST_HINT = 17
+_HINTS: _thrift.Cuts = {
+    _CHUNK_METADATA: dict.fromkeys(range(_STATISTICS, _LAST_HINT + 1)),
+    _COLUMN_INDEX: None,
+    _COLUMN_INDEX + 1: None,
+}
 
 
 def has_unreadable_types(footer: pq.FileMetaData, is_sealed: bool) -> bool:
@@ -73,7 +80,7 @@ def mended_footer(
     """
     encoded, rows = _thrift.bytes_of_footer(footer), rows_in(footer) if rows is None else rows
     if statistics:
-        in_chunk: _thrift.Cuts = {_CHUNK_METADATA: {_STATISTICS: None}, _COLUMN_INDEX: None, _COLUMN_INDEX + 1: None}
+        in_chunk = _thrift.Shortcut(_HINTS, _usual.column_chunk())
         encoded = _thrift.without(encoded, {_FILE_GROUPS: {_GROUP_CHUNKS: in_chunk}})
     if rows == footer.num_rows and not types and not counts:
         return _thrift.as_footer(encoded)

@@ -84,7 +84,7 @@ class Opener:
         """Also returns the footer, the last bytes that were checked, and the pages unless the file has a seal."""
         with opened(self.filesystem, file.path) as stored:
             tail, pages, known = self._check(file, stored)
-        footer, length = _footer_of(file, tail), _seal.footer_bytes(tail)
+        footer, length = (pages and pages.footer) or _footer_of(file, tail), _seal.footer_bytes(tail)
         ticket = Ticket(file.path, file.bytes, file.checksum, google_crc32c.value(tail[-length:]))
         checked = Checked(ticket, known, file.bytes)
         if not _mending.has_true_statistics(footer, pages is None):

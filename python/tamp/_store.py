@@ -1,3 +1,4 @@
+import itertools
 import re
 import secrets
 from collections.abc import Iterator
@@ -116,10 +117,10 @@ class Store:
         return self._send(keys, data)
 
     def _send(self, keys: Iterator[str], data: pa.Buffer) -> str:
-        size = len(data)
+        size, tries = len(data), itertools.count()
 
         def try_once() -> str:
-            self._way(key := next(keys), data)
+            self._way(key := next(keys), data, is_repeat=next(tries) > 0)
             return self._copy_of(key, size, keys) if self._commits_copies and size <= MAX_REQUEST_BYTES else key
 
         self._check_kept(key := retried(try_once, changes=True), size)

@@ -4,7 +4,8 @@ A struct is a dict from each field's number to its type and value, so that what 
 A list is the type of its elements and the elements.
 """
 
-from typing import Any
+import re
+from typing import Any, NamedTuple
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -14,13 +15,20 @@ MAGIC = b"PAR1"
 
 Struct = dict[int, tuple[int, Any]]
 # By a field's number, None to leave it out, or the cuts to make in its struct or in each of its list of structs.
-Cuts = dict[int, "Cuts | None"]
+Cuts = dict[int, "Cuts | Shortcut | None"]
 _KEPT: Cuts = {}
 
 TRUE, FALSE, BYTE, I16, I32, I64, DOUBLE, BINARY, LIST = range(1, 10)
 STRUCT = 12
 # A list of this many elements or more gives its length in a number of its own.
 _LONG_LIST = 15
+
+
+class Shortcut(NamedTuple):
+    """Cuts with a quicker way to make them. What is left of a struct that matches is each group, with a stop after it."""
+
+    cuts: Cuts
+    usual: re.Pattern[bytes]
 
 
 class Reader:
@@ -113,8 +121,13 @@ def _copy(data: bytes, at: int, cuts: Cuts, out: bytearray) -> int:
             continue
         count, at = _length_of_list(data, start) if kind == LIST else (1, start)
         out += data[start:at]
+        inner, usual = inner if isinstance(inner, Shortcut) else (inner, None)
         for _ in range(count):
-            at = _copy(data, at, inner, out)
+            if usual and (match := usual.match(data, at)):
+                out += b"\0".join(match.groups()) + b"\0"
+                at = match.end()
+            else:
+                at = _copy(data, at, inner, out)
     out.append(0)
     return at + 1
 

@@ -3,23 +3,30 @@
 import base64
 import functools
 import hashlib
+import html
 import io
 import threading
 from typing import Any
+from urllib.parse import quote
 
 import pyarrow as pa
 import pyarrow.fs
 
-from ._aws import NO_TRAILERS, aws_keys, s3_client
+from ._aws import NO_TRAILERS, aws_keys
+from ._pool import Pool
+from ._requests import Requests, result_of
 
 # S3 takes no more in one request.
 MAX_REQUEST_BYTES = 5 << 30
-_PART_BYTES = 1 << 30
-# A larger body waits until the store has accepted the request's headers. A smaller one saves that round trip.
-_EAGER_BYTES = 1 << 20
-# The headers that a pyarrow filesystem may add to each upload, and botocore's names for them.
-_METADATA = {
-    name: name.replace("-", "") for name in ("ACL", "Cache-Control", "Content-Type", "Content-Language", "Expires")
+# S3 bills by the request, so a file of up to this size takes one. A larger one is quicker in parts, several at once.
+_WHOLE_BYTES = 32 << 20
+_PART_BYTES, _PARTS_AT_ONCE, _MAX_PARTS = 8 << 20, 8, 16
+# A file that one request cannot hold has parts of at most this size.
+_MAX_PART_BYTES = 1 << 30
+_NAMESPACE = "http://s3.amazonaws.com/doc/2006-03-01/"
+# The metadata that a pyarrow filesystem may add to each upload, and its headers.
+_METADATA = {"ACL": "X-Amz-Acl"} | {
+    name: name for name in ("Cache-Control", "Content-Type", "Content-Language", "Expires")
 }
 
 
@@ -28,13 +35,13 @@ def _md5(data: pa.Buffer) -> str:
 
 
 def encryption_of(location: dict[str, Any]) -> dict[str, str]:
-    """Returns the arguments by which a write asks for the cluster's encryption."""
-    arguments = {}
+    """Returns the headers by which a write asks for the cluster's encryption."""
+    headers = {}
     if (kind := location.get("encryption", "")) not in ("", "none"):
-        arguments["ServerSideEncryption"] = kind
+        headers["X-Amz-Server-Side-Encryption"] = kind
         if kind != "AES256" and (kms_key := location.get("encryption_key", "")) not in ("", "none"):
-            arguments["SSEKMSKeyId"] = kms_key
-    return arguments
+            headers["X-Amz-Server-Side-Encryption-Aws-Kms-Key-Id"] = kms_key
+    return headers
 
 
 class ThroughBotocore:
@@ -46,55 +53,57 @@ class ThroughBotocore:
     def __init__(
         self, settings: dict[str, Any], variables: dict[str, str], folder: str, encryption: dict[str, str]
     ) -> None:
-        self._settings, self._variables, self._folder = settings, variables, folder
+        self._settings, self._variables = settings, variables
+        self._bucket, _, self._prefix = f"{folder}/".partition("/")
         metadata = (settings.get("default_metadata") or {}).items()
         self._headers = {
             _METADATA[name.decode()]: value.decode() for name, value in metadata if name.decode() in _METADATA
         }
         self._headers |= encryption
         self._connecting = threading.Lock()
-        self._made: tuple[dict[str, str], Any] | None = None
+        self._made: tuple[dict[str, str], Requests] | None = None
 
-    def __call__(self, key: str, data: pa.Buffer) -> None:
-        client, place = self._client(), self._place(key)
-        if len(data) <= MAX_REQUEST_BYTES:
-            client.put_object(Body=pa.BufferReader(data), ContentMD5=_md5(data), **place, **self._headers)
-            return
-        # An upload that fails is left for the collector to abort.
-        place["UploadId"] = client.create_multipart_upload(**place, **self._headers)["UploadId"]
-        parts = []
-        for number, start in enumerate(range(0, len(data), _PART_BYTES), 1):
-            part = data[start : start + _PART_BYTES]
-            answer = client.upload_part(Body=pa.BufferReader(part), ContentMD5=_md5(part), PartNumber=number, **place)
-            parts.append({"PartNumber": number, "ETag": answer["ETag"]})
-        client.complete_multipart_upload(MultipartUpload={"Parts": parts}, **place)
+    def __call__(self, key: str, data: pa.Buffer, *, is_repeat: bool) -> None:
+        """One lost answer ends an upload in parts, so a repeat takes as few requests as it can."""
+        if len(data) > (MAX_REQUEST_BYTES if is_repeat else _WHOLE_BYTES):
+            self._send_parts(self._prefix + key, data)
+        else:
+            headers = self._headers | {"Content-MD5": _md5(data)}
+            self._requests().send("PutObject", self._prefix + key, headers=headers, body=data)
+
+    def _send_parts(self, key: str, data: pa.Buffer) -> None:
+        """An upload that fails is left for the collector to abort."""
+        send, size = self._requests().send, min(max(_PART_BYTES, -(-len(data) // _MAX_PARTS)), _MAX_PART_BYTES)
+        begun = send("CreateMultipartUpload", key, "uploads=", headers=self._headers)
+        upload = "uploadId=" + quote(result_of(begun, "CreateMultipartUpload").get("UploadId", ""), safe="")
+
+        def send_part(start: int) -> str:
+            number, part = start // size + 1, data[start : start + size]
+            query = f"partNumber={number}&{upload}"
+            tag = send("UploadPart", key, query, headers={"Content-MD5": _md5(part)}, body=part).headers.get("ETag", "")
+            return f"<Part><PartNumber>{number}</PartNumber><ETag>{html.escape(tag, quote=False)}</ETag></Part>"
+
+        with Pool(_PARTS_AT_ONCE) as pool:
+            parts = "".join(pool.map(send_part, range(0, len(data), size)))
+        listed = f'<CompleteMultipartUpload xmlns="{_NAMESPACE}">{parts}</CompleteMultipartUpload>'
+        ended = send("CompleteMultipartUpload", key, upload, headers={}, body=pa.py_buffer(listed.encode()))
+        result_of(ended, "CompleteMultipartUpload")
 
     def copy(self, source: str, key: str) -> None:
         """Has the server copy an object."""
-        self._client().copy_object(CopySource=self._place(source), **self._place(key), **self._headers)
+        headers = self._headers | {"X-Amz-Copy-Source": quote(f"{self._bucket}/{self._prefix}{source}", safe="/~")}
+        result_of(self._requests().send("CopyObject", self._prefix + key, headers=headers), "CopyObject")
 
     def forget_keys(self) -> None:
-        """Only a new client reads their file again, or takes on its role again."""
+        """The next request reads their file again, or takes on its role again."""
         self._made = None
 
-    def _place(self, key: str) -> dict[str, str]:
-        bucket, _, key = f"{self._folder}/{key}".partition("/")
-        return {"Bucket": bucket, "Key": key}
-
-    def _client(self) -> Any:
-        """botocore reads the environment's keys only when a client is made."""
+    def _requests(self) -> Requests:
         with self._connecting:
             keys, made = aws_keys(), self._made
             if not made or made[0] != keys:
-                client = s3_client(self._settings, self._variables)
-                client.meta.events.register("before-sign", _send_small_bodies_at_once)
-                made = self._made = keys, client
+                made = self._made = keys, Requests(self._settings, self._variables, self._bucket)
         return made[1]
-
-
-def _send_small_bodies_at_once(request: Any, **_: Any) -> None:
-    if isinstance(request.data, pa.BufferReader) and request.data.size() <= _EAGER_BYTES:
-        del request.headers["Expect"]
 
 
 class _SentOnce(io.BytesIO):
@@ -126,7 +135,7 @@ class ThroughS3fs:
         twin.retries = 1
         return twin
 
-    def __call__(self, key: str, data: pa.Buffer) -> None:
+    def __call__(self, key: str, data: pa.Buffer, *, is_repeat: bool) -> None:
         from botocore.exceptions import ClientError
 
         path = f"{self._folder}/{key}"
@@ -146,6 +155,6 @@ class ThroughUnknown:
     def __init__(self, filesystem: pa.fs.FileSystem, bucket: str) -> None:
         self._filesystem, self._bucket = filesystem, bucket
 
-    def __call__(self, key: str, data: pa.Buffer) -> None:
+    def __call__(self, key: str, data: pa.Buffer, *, is_repeat: bool) -> None:
         with self._filesystem.open_output_stream(f"{self._bucket}/{key}", compression=None) as stream:
             stream.write(data)

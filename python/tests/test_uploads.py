@@ -6,17 +6,23 @@ import hashlib
 import io
 import json
 import os
+import select
 import shutil
+import socket
 import ssl
 import subprocess
 import sys
+import threading
 from collections.abc import Callable, Iterator
-from http.server import ThreadingHTTPServer
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
 
+import botocore.auth
+import botocore.awsrequest
 import botocore.config
+import botocore.credentials
 import botocore.session
 import pyarrow as pa
 import pyarrow.fs
@@ -25,7 +31,7 @@ from test_ranges import Gateway, serving
 from test_retrying import skip_body
 
 import tamp
-from tamp import _store, _uploads
+from tamp import _requests, _signing, _store, _uploads
 
 Fault = Callable[[Gateway, int], int | None]
 
@@ -80,7 +86,7 @@ def test_uploads_have_an_md5_and_no_trailer(monkeypatch: pytest.MonkeyPatch) -> 
             assert len(writes) == number
 
 
-@pytest.mark.parametrize("size", [10 << 20, 33 << 20])
+@pytest.mark.parametrize("size", [10 << 20, 32 << 20])
 def test_a_large_file_takes_one_write(size: int, monkeypatch: pytest.MonkeyPatch) -> None:
     with bucket(monkeypatch, size, lambda *_: 200) as (place, writes):
         _store.Store(place).put("t/1-a", pa.py_buffer(bytes(size)))
@@ -100,11 +106,112 @@ def test_no_key_is_written_again_when_a_used_connection_closes(checksums: str, m
 
 def test_a_file_that_needs_parts_has_no_part_written_twice(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(_uploads, "MAX_REQUEST_BYTES", 4)
+    monkeypatch.setattr(_uploads, "_WHOLE_BYTES", 4)
     monkeypatch.setattr(_uploads, "_PART_BYTES", 2)
+    monkeypatch.setattr(_uploads, "_PARTS_AT_ONCE", 1)
     with bucket(monkeypatch, 5, lambda _, number: None if number == 3 else 200) as (place, writes):
         key = _store.Store(place).put("t/1-a", pa.py_buffer(b"abcde"))
-    assert [write.path.partition("?")[0] for write in writes] == ["/b/t/1-a"] * 3 + [f"/b/{key}"] * 5
-    assert [write.headers["Content-Length"] for write in writes[4:7]] == ["2", "2", "1"]
+    # The third part may have begun when the second fails.
+    assert [write.path.partition("?")[0] for write in writes] in [
+        ["/b/t/1-a"] * spoiled + [f"/b/{key}"] * 5 for spoiled in (3, 4)
+    ]
+    assert len({write.path for write in writes}) == len(writes)
+    assert [write.headers["Content-Length"] for write in writes[-4:-1]] == ["2", "2", "1"]
+
+
+def test_the_parts_of_a_large_file_are_sent_at_once(monkeypatch: pytest.MonkeyPatch) -> None:
+    parts = threading.Barrier(5, timeout=20)
+
+    def fault(gateway: Gateway, _: int) -> int:
+        if "partNumber" in gateway.path:
+            parts.wait()
+        return 200
+
+    with bucket(monkeypatch, 33 << 20, fault) as (place, writes):
+        assert _store.Store(place).put("t/1-a", pa.py_buffer(bytes(33 << 20))) == "t/1-a"
+    assert len(writes) == 7
+    assert all(write.headers["Content-MD5"] for write in writes[1:-1])
+
+
+def test_a_large_file_is_stored_though_every_upload_in_parts_loses_an_answer(monkeypatch: pytest.MonkeyPatch) -> None:
+    def fault(gateway: Gateway, _: int) -> int | None:
+        return None if "partNumber=2" in gateway.path else 200
+
+    with bucket(monkeypatch, 33 << 20, fault) as (place, writes):
+        key = _store.Store(place).put("t/1-a", pa.py_buffer(bytes(33 << 20)))
+    assert writes[-1].path == f"/b/{key}" != "/b/t/1-a"
+
+
+@pytest.mark.parametrize("body", [b"", b" <Error><Code>InternalError</Code></Error>", b"<html>"])
+def test_a_failure_after_the_status_of_success_is_a_failure(body: bytes) -> None:
+    with pytest.raises(botocore.exceptions.ClientError) as raised:
+        _requests.result_of(SimpleNamespace(content=body, headers={}), "CompleteMultipartUpload")
+    assert raised.value.response["ResponseMetadata"]["HTTPStatusCode"] == 500
+
+
+def test_a_large_body_waits_for_the_store_to_accept_its_headers(monkeypatch: pytest.MonkeyPatch) -> None:
+    came_early = []
+
+    def accept(gateway: Gateway) -> bool:
+        came_early.append(bool(select.select([gateway.connection], [], [], 0.1)[0]))
+        return BaseHTTPRequestHandler.handle_expect_100(gateway)
+
+    monkeypatch.setattr(Gateway, "handle_expect_100", accept)
+    monkeypatch.setattr(botocore.awsrequest.urllib3.util, "wait_for_read", lambda *_: True)  # It waits only 1 s.
+    with bucket(monkeypatch, 2 << 20, lambda *_: 200) as (place, _):
+        _store.Store(place).put("t/1-a", pa.py_buffer(bytes(2 << 20)))
+    assert came_early == [False]
+
+
+@pytest.mark.parametrize("token", [None, "a/token+"])
+@pytest.mark.parametrize(
+    "url",
+    [
+        "https://s3.test:443/b/t/1-a",
+        "https://s3.test:80/b/caf%C3%A9%20%2B~?uploads=",
+        "http://[::1]:9000/b/a//b?partNumber=2&uploadId=x%2Fy%3D",
+    ],
+)
+def test_a_request_is_signed_as_botocore_signs_it(url: str, token: str | None) -> None:
+    keys, headers = botocore.credentials.Credentials("id", "secret", token), {"Cache-Control": " no-cache,  private"}
+    signed = _signing.signed("PUT", url, headers, keys, "eu-west-1")
+    assert signed.get("x-amz-security-token") == token
+    others = {name: value for name, value in signed.items() if name.startswith("x-amz-")}
+    request = botocore.awsrequest.AWSRequest("PUT", url, headers | others)
+    request.context["timestamp"] = signed["x-amz-date"]
+    signer = botocore.auth.S3SigV4Auth(keys, "s3", "eu-west-1")
+    signature = signer.signature(signer.string_to_sign(request, signer.canonical_request(request)), request)
+    signer._inject_signature_to_request(request, signature)
+    assert signed["authorization"] == request.headers["Authorization"]
+
+
+def test_a_small_body_does_not_wait_for_its_headers_to_be_acknowledged(monkeypatch: pytest.MonkeyPatch) -> None:
+    options, connect = [], socket.socket.connect
+
+    def noting(opened: socket.socket, address: Any) -> None:
+        options.append(opened.getsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY))
+        connect(opened, address)
+
+    monkeypatch.setattr(socket.socket, "connect", noting)
+    with bucket(monkeypatch, 1, lambda *_: 200) as (place, _):
+        _store.Store(place).put("t/1-a", pa.py_buffer(b"a"))
+    assert options
+    assert all(options)
+
+
+@pytest.mark.parametrize(
+    ("bucket", "endpoint", "is_virtual", "url"),
+    [
+        ("data", "https://s3.test:9000", False, "https://s3.test:9000/data"),
+        ("data", "https://s3.test:9000/", True, "https://data.s3.test:9000"),
+        ("my.data", "https://s3.test", True, "https://s3.test/my.data"),
+        ("data", "http://127.0.0.1:9000", True, "http://127.0.0.1:9000/data"),
+    ],
+)
+def test_a_bucket_is_part_of_the_host_only_where_it_can_be(
+    bucket: str, endpoint: str, is_virtual: bool, url: str
+) -> None:
+    assert _requests._url_of(bucket, endpoint, is_virtual) == url
 
 
 def test_uploads_have_the_metadata_of_a_given_filesystem(monkeypatch: pytest.MonkeyPatch) -> None:
