@@ -137,6 +137,7 @@ These explain why Tamp has its present shape. Read [Architecture](../docs/archit
 
 | Entry | Question |
 | --- | --- |
+| [Python's uploads and wide files](python-uploads-and-wide-files.md) | How did Python get back the speed that two fixes had cost? |
 | [One merge loop](one-merge-loop.md) | What does it cost for all formats to share a loop? |
 | [Merging sstables by blocks](sstables-by-blocks.md) | Why does Tamp read and write Pebble's blocks itself? |
 | [Copying row groups](copying-row-groups.md) | How much of a Parquet merge can be left undone? |

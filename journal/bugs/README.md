@@ -863,3 +863,6 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 - [Two files that outgrew a worker's disk were rewritten for ever](two-files-were-rewritten-for-ever.md)
 - [Writes were acknowledged for hours, and saved nowhere](writes-were-acknowledged-for-hours-and-saved-nowhere.md)
 - [Large deletions travelled in each lease, and filled a coordinator's memory](large-deletions-travel-in-each-lease.md)
+- [Each small upload from Python waited 40 ms](each-small-python-upload-waited-40-ms.md)
+- [Python opened a wide imported file slowly](python-opened-a-wide-imported-file-slowly.md)
+- [A busy store passed for a distant one](a-busy-store-passed-for-a-distant-one.md)
