@@ -39,7 +39,12 @@ func (r *replaced) newLine(ctx context.Context) *deleteLine {
 	l := &deleteLine{replaced: r, moved: make(chan struct{}, 1), lastEnded: make(chan struct{})}
 	close(l.lastEnded)
 	l.ctx, l.fail = context.WithCancelCause(ctx)
-	l.check = shareCalls(func() error { return r.checkSite(l.ctx, l.site.Load()) })
+	l.check = shareCalls(func() error {
+		if !r.shard.Leads() {
+			return errNewTerms // The next leader would repeat these deletes.
+		}
+		return r.checkSite(l.ctx, l.site.Load())
+	})
 	return l
 }
 

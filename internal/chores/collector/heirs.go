@@ -76,7 +76,7 @@ func (r *replaced) checkHeirs(ctx context.Context, o *openRound) error {
 		return err
 	}
 	maps.Copy(unsound, faults)
-	o.soundKept.note(o.keptToRead, unsound)
+	o.soundKept.note(o.keptToRead, unsound, r.env.Now())
 	for heir, now := range o.heirsToRead {
 		if o.soundHeirs[heir] = now; unsound[heir] != nil {
 			delete(o.soundHeirs, heir)

@@ -2,6 +2,7 @@ package collector
 
 import (
 	"hash/maphash"
+	"slices"
 	"time"
 
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -18,12 +19,20 @@ type keptReadings struct {
 	since time.Time
 	seed  maphash.Seed
 	sound map[uint64]reading
+	// passed spares a round the pass over the files that the round before it found in sound. Its key is that of keptCopies.
+	passed map[*tampv1.File]soundStart
+}
+
+// A soundStart says that so many of a copy's first files were found sound, at this reading or later.
+type soundStart struct {
+	files int
+	reading
 }
 
 // asOf returns the readings that still count.
 func (k *keptReadings) asOf(now time.Time) *keptReadings {
 	if k == nil || now.Sub(k.since).Abs() > keptReadingsLast {
-		return &keptReadings{since: now, seed: maphash.MakeSeed(), sound: map[uint64]reading{}}
+		return &keptReadings{since: now, seed: maphash.MakeSeed(), sound: map[uint64]reading{}, passed: map[*tampv1.File]soundStart{}}
 	}
 	return k
 }
@@ -62,25 +71,41 @@ func (r *Round) keptCopies() (all []*keptCopy) {
 func (r *Round) unreadKept(known *keptReadings) []*keptCopy {
 	all := r.keptCopies()
 	for _, shared := range all {
+		start := known.passed[shared.files[0]]
+		if !start.counts(shared.last) {
+			start = soundStart{reading: readingNow(shared.last)}
+		}
 		var unread []*tampv1.File
-		for _, f := range shared.files {
-			if !known.sound[known.key(f)].counts(shared.last) {
+		for _, f := range shared.files[min(start.files, len(shared.files)):] {
+			if read := known.sound[known.key(f)]; !read.counts(shared.last) {
 				unread = append(unread, f)
+			} else if len(unread) == 0 {
+				start.files, start.removals = start.files+1, min(start.removals, read.removals)
 			}
 		}
-		shared.files = unread
+		known.passed[shared.files[0]], shared.files = start, unread
 	}
 	return all
 }
 
-func (k *keptReadings) note(read []*keptCopy, unsound map[string]error) {
+// note takes a round's readings. The first count from their end, or a backup that takes over ten minutes to read would be read for each round.
+func (k *keptReadings) note(read []*keptCopy, unsound map[string]error, now time.Time) {
+	if len(read) > 0 && len(k.sound) == 0 {
+		k.since = now
+	}
 	for _, shared := range read {
 		for _, f := range shared.files {
 			if k.sound[k.key(f)] = readingNow(shared.last); unsound[f.Path] != nil {
 				delete(k.sound, k.key(f))
+				clear(k.passed)
 			}
 		}
 	}
+}
+
+// readsKept reports whether the round has yet to read many of a backup's files. A round that began now would read them too.
+func (o *openRound) readsKept() bool {
+	return !o.checked && slices.ContainsFunc(o.keptToRead, func(shared *keptCopy) bool { return len(shared.files) > len(o.removals) })
 }
 
 // keepForBackups keeps the removals whose rows a backup may have in a file that is not known to be sound.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/view/collect"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/s3store"
@@ -79,37 +80,42 @@ func TestInputsStayWhileABackupsCopyOfTheirRowsIsUnsound(t *testing.T) {
 	}
 }
 
+// endABackupOfDroppedRows makes garbage of so many jobs' inputs, whose outputs only a second backup keeps.
+func (w *world) endABackupOfDroppedRows(jobs int) {
+	for window := range int64(jobs) {
+		l := w.beginIngest("t")
+		w.commitIn(l, -window, 1, w.put(l.prefix+"a"), w.put(l.prefix+"b"))
+	}
+	w.saveBackup(1)
+	var grants []*wire.Grant
+	w.look(func(c *catalog.Catalog) {
+		var positions []uint64
+		for run := range c.Reader().Table("t").Runs {
+			if positions = append(positions, uint64(run.Position)); len(positions) == 2 {
+				grant := &wire.Grant{Table: uint64(c.Reader().Table("t").ID()), Session: 1, Call: uint64(len(grants) + 1), Window: run.Window, Positions: positions}
+				grants, positions = append(grants, grant), nil
+			}
+		}
+	})
+	for _, grant := range grants {
+		l := heldOf(w.apply(&wire.Command{Op: &wire.Command_Grant{Grant: grant}}))
+		w.commitIn(l, grant.Window, 2, w.put(l.prefix+"out"))
+	}
+	w.saveBackup(2)
+	w.dropRows("t")
+	for range jobs / 100 {
+		w.apply(&wire.Command{Op: &wire.Command_Tidy{Tidy: w.info("t").Id}})
+	}
+	w.endBackup(1)
+	for range jobs / 100 {
+		w.stepBackup(1, wire.BackupStep_KIND_RELEASE)
+	}
+}
+
 func TestGarbageGoesInLinearTimeWhenABackupOfDroppedRowsEnds(t *testing.T) {
 	const jobs = 5000
 	inWorld(t, func(w *world) {
-		for window := range int64(jobs) {
-			l := w.beginIngest("t")
-			w.commitIn(l, -window, 1, w.put(l.prefix+"a"), w.put(l.prefix+"b"))
-		}
-		w.saveBackup(1)
-		var grants []*wire.Grant
-		w.look(func(c *catalog.Catalog) {
-			var positions []uint64
-			for run := range c.Reader().Table("t").Runs {
-				if positions = append(positions, uint64(run.Position)); len(positions) == 2 {
-					grant := &wire.Grant{Table: uint64(c.Reader().Table("t").ID()), Session: 1, Call: uint64(len(grants) + 1), Window: run.Window, Positions: positions}
-					grants, positions = append(grants, grant), nil
-				}
-			}
-		})
-		for _, grant := range grants {
-			l := heldOf(w.apply(&wire.Command{Op: &wire.Command_Grant{Grant: grant}}))
-			w.commitIn(l, grant.Window, 2, w.put(l.prefix+"out"))
-		}
-		w.saveBackup(2)
-		w.dropRows("t")
-		for range jobs / 100 {
-			w.apply(&wire.Command{Op: &wire.Command_Tidy{Tidy: w.info("t").Id}})
-		}
-		w.endBackup(1)
-		for range jobs / 100 {
-			w.stepBackup(1, wire.BackupStep_KIND_RELEASE)
-		}
+		w.endABackupOfDroppedRows(jobs)
 		if requests := w.requestsIn(20 * time.Second); requests > jobs+500 {
 			w.Errorf("the inputs of %d jobs took %d requests", jobs, requests)
 		}
@@ -119,6 +125,29 @@ func TestGarbageGoesInLinearTimeWhenABackupOfDroppedRowsEnds(t *testing.T) {
 				w.Errorf("%d objects are left, and %d were listed", len(w.objects), w.listed)
 			}
 		})
+	})
+}
+
+// Gathering a backup's files for each round would take time by the square of their number.
+func TestTheRoundsOfABacklogShareOneGatheringOfABackupsFiles(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.look(func(*catalog.Catalog) { w.leader = -1 })
+		w.endABackupOfDroppedRows(500)
+		time.Sleep(2 * deleteDelay)
+		var condemn []*wire.Command
+		w.look(func(c *catalog.Catalog) { condemn = c.Reader().Condemnations(1)() })
+		w.apply(condemn[0])
+		w.settle()
+		cursor, views, files := &dueCursor{taken: map[catalog.TableID]uint64{}}, map[*collect.Garbage]bool{}, 0
+		for range 10 {
+			var tables []*collect.Garbage
+			w.look(func(c *catalog.Catalog) { tables = collect.OpenGarbage(c.Reader().DueGarbage(1)) })
+			round := cursor.next(tables, 100, w.desk, time.Now())
+			views[round.removals[0].table], files = true, files+round.objects
+		}
+		if len(views) != 1 || files != 1000 {
+			w.Errorf("%d files took %d views", files, len(views))
+		}
 	})
 }
 

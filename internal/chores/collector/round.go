@@ -26,6 +26,8 @@ type Round struct {
 	files int
 	// objects counts those that it would delete, and behind estimates those that were due and did not fit in it.
 	objects, behind int
+	// unfinished has the tables of the latter.
+	unfinished []*collect.Garbage
 	// It retries held removals.
 	retry bool
 }
@@ -53,7 +55,9 @@ func DueRound(tables []*collect.Garbage, taken map[catalog.TableID]uint64, maxFi
 			r.add(table, due, desk)
 			taken[table.Table()] = due.Number
 			if r.files >= limit {
-				r.behind += int(table.Deletable-due.Number) * len(due.Paths)
+				if left := int(table.Deletable - due.Number); left > 0 {
+					r.behind, r.unfinished = r.behind+left*len(due.Paths), append(r.unfinished, table)
+				}
 				break
 			}
 		}

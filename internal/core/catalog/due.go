@@ -69,6 +69,14 @@ func (rd *Reader) dueTables(yield func(*Table) bool) {
 	}
 }
 
+// AllGarbageDueInMs returns how much shard time must pass until the latest garbage has waited out the delete delay.
+func (rd *Reader) AllGarbageDueInMs() int64 {
+	if rd.gauges.garbage == 0 {
+		return 0
+	}
+	return max(rd.lastRemovalMs-rd.holds.dueBeforeMs(), 0)
+}
+
 // garbageBlocked reports whether a pause or a pin keeps the table's oldest garbage.
 func (t *Table) garbageBlocked() bool {
 	if pin, pinned := t.pins.Min(); pinned && !t.state.DeletingPaused {

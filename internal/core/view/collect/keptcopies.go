@@ -63,6 +63,9 @@ func (g *Garbage) nextBackup(by runstore.Successor, sparesGivenUp bool) *backupC
 	return g.backups[key]
 }
 
+// HasGatheredBackups reports whether the view has read the list of a backup's files, which a new view would read again.
+func (g *Garbage) HasGatheredBackups() bool { return len(g.backups) > 0 }
+
 func (g *Garbage) copyIn(key backupKey) *backupCopy {
 	b := &backupCopy{hold: key.hold, latestIn: map[runstore.Cell]uint64{}}
 	for k := range g.Image.Kept().NamedIn(b.hold.Number) {
