@@ -45,7 +45,9 @@ type ledger struct {
 	givenUp map[uint64]bool
 	// droppedFrom holds the names of the tables for which any drop, or retention, was sent.
 	droppedFrom []string
-	rewinds     []rewind
+	// upsertsGivenUp holds the prefixes of the guarded commits that a salvage refused as outdated, and an operator then gave up.
+	upsertsGivenUp []string
+	rewinds        []rewind
 	// wentFurtherBack holds the restores whose operator took an earlier time, at which every shard had saved its commits.
 	wentFurtherBack map[*tampv1.CheckRestoreRequest]bool
 	// uploadsGivenUp says that an operator has asked to remove the uploads of earlier epochs.
@@ -102,9 +104,9 @@ func (p promises) clone() promises {
 type owedRow struct {
 	// Its table, and those into which it may have been salvaged.
 	tables []uint64
-	// sequenced says that it was part of a producer's sequence.
-	sequenced bool
-	upload    string
+	// sequenced says that it was part of a producer's sequence, and guarded that its commit had a read version.
+	sequenced, guarded bool
+	upload             string
 	// The history that acknowledged it, and the one that granted its lease.
 	by, leasedBy *world
 	// When it was acknowledged, and when it was first in a settled link, or 0.
@@ -156,14 +158,14 @@ func (s *store) noteUpload(path string, o *object) {
 }
 
 // noteSaved follows the acknowledgement of an ingest.
-func (u *upload) noteSaved(sequenced bool) {
+func (u *upload) noteSaved(sequenced, guarded bool) {
 	if !u.followsRows || u.isClone() {
 		return
 	}
 	for i, path := range u.paths {
 		name, _ := rules.ParsePath(root, path)
 		for _, row := range u.objects[i].rows {
-			u.owed[row.GetValue()] = &owedRow{tables: []uint64{uint64(name.Table)}, sequenced: sequenced, upload: path, by: u.world, leasedBy: u.grantedBy, at: u.now}
+			u.owed[row.GetValue()] = &owedRow{tables: []uint64{uint64(name.Table)}, sequenced: sequenced, guarded: guarded, upload: path, by: u.world, leasedBy: u.grantedBy, at: u.now}
 		}
 	}
 }

@@ -94,7 +94,7 @@ func (w *writer) ingest(spec *tampv1.TableSpec, producer string) {
 				h.commit(request, func(kind tampv1.VerdictKind) {
 					w.noteGuarded(lease, request, h.verdict)
 					if w.note(name, request, kind); isCommitted(kind) {
-						u.noteSaved(producer != "")
+						u.noteSaved(producer != "", request.ReadVersion != nil)
 					}
 				})
 			})

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/quarrystone/tamp/internal/chores/salvage"
 	"github.com/quarrystone/tamp/internal/core/catalog"
@@ -53,6 +54,11 @@ func (w *world) salvage(giveUp bool) *task {
 			report, err := a.salvager().Salvage(ctx, req)
 			w.logf("history %d hears %v", w.id, report)
 			for _, table := range report.GetTables() {
+				for _, forgotten := range table.GetForgotten() {
+					if found := outdatedUpsert.FindStringSubmatch(forgotten); found != nil && req.GetGiveUp() {
+						w.upsertsGivenUp = append(w.upsertsGivenUp, found[1])
+					}
+				}
 				if w.reached["ingests salvaged"] += int(table.GetCommitted()); stopsAtDrop.MatchString(table.GetObstacle()) && slices.Contains(w.droppedFrom, table.GetTable()) {
 					stoppedAtDrops = append(stoppedAtDrops, table.GetTable())
 				}
@@ -70,7 +76,10 @@ func (w *world) salvage(giveUp bool) *task {
 	})
 }
 
-var stopsAtDrop = regexp.MustCompile(`drop.*--undo-deletions`)
+var (
+	stopsAtDrop    = regexp.MustCompile(`drop.*--undo-deletions`)
+	outdatedUpsert = regexp.MustCompile(`^the ingest of (\S+)\*: its rows depend on what its writer read`)
+)
 
 func (w *world) noteDrop(cmd *wire.Command) {
 	if alter := cmd.GetAlterTable(); alter.GetDrop() != nil || alter.GetRetention() != nil || cmd.GetDropTable() != nil {
@@ -153,7 +162,8 @@ func (w *world) checkRowsAtTheEnd() {
 }
 
 // mustEndWith reports whether the last history owes a row. No salvage can bring back what a rollback or a fork has left
-// behind, or a sequence that another history has used.
+// behind, or a sequence that another history has used, or an upsert whose table another history's upsert has changed.
 func (w *world) mustEndWith(row *owedRow) bool {
-	return row.by == w && !w.mayBeGone(row) && (row.at > w.adoptedAt || !w.forked && !row.sequenced)
+	outdated := row.guarded && slices.ContainsFunc(w.upsertsGivenUp, func(prefix string) bool { return strings.HasPrefix(row.upload, prefix) })
+	return row.by == w && !w.mayBeGone(row) && (row.at > w.adoptedAt || !w.forked && !row.sequenced && !outdated)
 }
