@@ -18,15 +18,13 @@
 - *Read the objects, and look for the value.* Not built. The catalog must forget the value before the search, and a condition such as `age > 90` has none.
 - *Note the last edition in the leader's memory,* which needs no level. It is kept for deletions from before level 6. Alone it fails: a load may last ten days, and each new leader would begin the wait again.
 - *Forget the imported folder, and list the whole bucket.* Rejected, since a shared bucket may have billions of objects. Hashes of the names keep the search narrow.
-- *Repeat the whole search daily.* It would take *erased* back whenever an operator released a later imported file and kept its original. So the daily search covers only the cluster's own folders.
+- *Repeat the whole search daily.* It would take *erased* back whenever an operator released a later imported file and kept its original. So the daily search covers the cluster's own folders, those of dropped tables, and the imported files that Tamp itself has deleted.
 
 **The test** plants a value in each way that was known, applies a fault, and deletes the value. It then does only what the deletion tells an operator to do. At *erased* it searches every byte of the store, and it fails if *erased* does not come.
 Its first run found [an eleventh way](bugs/erased-beside-its-own-request.md). It has no workers, so it says nothing of what a rewrite leaves in a file.
 
 ## What is left
 
-**A replay in a pack.** A writer may replay a commit with the deleted rows after the purge. Its file is refused, and stays in its pack while the other files do. Three cures were thought through, and none was built:
+**An upload whose commit never comes.** [A replay](bugs/erased-beside-a-late-replay.md) takes *erased* back when its commit arrives under an open lease. If its writer dies first, nothing says which batch the upload has, and the catalog has forgotten the value that it could look for. To count every uncommitted file would take *erased* back from all deletions whenever any writer of the shard crashed.
 
-- Taking *erased* back at every refused replay would do so whenever a writer of the table restarts. Each such pack lasts for a round of backups, so a writer that restarts daily would keep every deletion from being erased.
-- Letting the search count any pack with an uncommitted file has the same fault.
-- The right test is whether the replayed commit is older than the deletion. A producer's record has no version or time of its commits, so that needs a new field in it.
+**Objects that are copied back.** No search sees a copy before it is repeated. The daily one leaves out three kinds. An original may belong to a file that was released after the erasure, and never had the rows. Imports from several top folders would need a daily listing of the whole bucket for each table. And a dropped source's packs cannot be told from those of tables that its shard forgot later.

@@ -338,6 +338,8 @@ func (x *CellRange) GetLastWindow() int64 {
 // A table's deletions.
 type Deletions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// From level 6: counts the replays of commits that may have had the rows of a deletion which is done.
+	Replays uint64 `protobuf:"varint,1120,opt,name=replays,proto3" json:"replays,omitempty"`
 	// The version at which runs last changed their cell while any was open.
 	JoinedVersion uint64 `protobuf:"varint,30,opt,name=joined_version,json=joinedVersion,proto3" json:"joined_version,omitempty"`
 	// The number and the request of the latest. From level 4, the request may be that of a drop.
@@ -392,6 +394,13 @@ func (x *Deletions) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Deletions.ProtoReflect.Descriptor instead.
 func (*Deletions) Descriptor() ([]byte, []int) {
 	return file_internal_wire_deletion_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Deletions) GetReplays() uint64 {
+	if x != nil {
+		return x.Replays
+	}
+	return 0
 }
 
 func (x *Deletions) GetJoinedVersion() uint64 {
@@ -763,8 +772,9 @@ const file_internal_wire_deletion_proto_rawDesc = "" +
 	"\ffirst_window\x18\x02 \x01(\x12R\vfirstWindow\x12%\n" +
 	"\x0elast_partition\x18\x03 \x01(\tR\rlastPartition\x12\x1f\n" +
 	"\vlast_window\x18\x04 \x01(\x12R\n" +
-	"lastWindow\"\xf7\x03\n" +
-	"\tDeletions\x12%\n" +
+	"lastWindow\"\x92\x04\n" +
+	"\tDeletions\x12\x19\n" +
+	"\areplays\x18\xe0\b \x01(\x04R\areplays\x12%\n" +
 	"\x0ejoined_version\x18\x1e \x01(\x04R\rjoinedVersion\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12!\n" +
 	"\flast_request\x18\x06 \x01(\x06R\vlastRequest\x12,\n" +

@@ -340,6 +340,13 @@ func (m *Deletions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Replays != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Replays))
+		i--
+		dAtA[i] = 0x46
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Abandoned != nil {
 		if vtmsg, ok := interface{}(m.Abandoned).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -931,6 +938,9 @@ func (m *Deletions) SizeVT() (n int) {
 			l = proto.Size(m.Abandoned)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Replays != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Replays))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2069,6 +2079,25 @@ func (m *Deletions) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 1120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replays", wireType)
+			}
+			m.Replays = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Replays |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

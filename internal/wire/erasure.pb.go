@@ -470,6 +470,8 @@ type PurgedTable struct {
 	Elsewhere []*ShardPurge `protobuf:"bytes,3,rep,name=elsewhere,proto3" json:"elsewhere,omitempty"`
 	// From level 6, as in Erasure.
 	LivingSources []uint64 `protobuf:"varint,740,rep,packed,name=living_sources,json=livingSources,proto3" json:"living_sources,omitempty"`
+	// From level 6: the table's count in Deletions when the leader looked. If that has changed, the purge leaves the table out.
+	Replays       uint64 `protobuf:"varint,1120,opt,name=replays,proto3" json:"replays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -530,6 +532,13 @@ func (x *PurgedTable) GetLivingSources() []uint64 {
 		return x.LivingSources
 	}
 	return nil
+}
+
+func (x *PurgedTable) GetReplays() uint64 {
+	if x != nil {
+		return x.Replays
+	}
+	return 0
 }
 
 type SearchResult struct {
@@ -823,12 +832,13 @@ const file_internal_wire_erasure_proto_rawDesc = "" +
 	"pathHashesB\x06\n" +
 	"\x04step\"7\n" +
 	"\x05Purge\x12.\n" +
-	"\x06tables\x18\x01 \x03(\v2\x16.tamp.wire.PurgedTableR\x06tables\"\x9c\x01\n" +
+	"\x06tables\x18\x01 \x03(\v2\x16.tamp.wire.PurgedTableR\x06tables\"\xb7\x01\n" +
 	"\vPurgedTable\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x1a\n" +
 	"\brequests\x18\x02 \x03(\x06R\brequests\x123\n" +
 	"\telsewhere\x18\x03 \x03(\v2\x15.tamp.wire.ShardPurgeR\telsewhere\x12&\n" +
-	"\x0eliving_sources\x18\xe4\x05 \x03(\x04R\rlivingSources\"V\n" +
+	"\x0eliving_sources\x18\xe4\x05 \x03(\x04R\rlivingSources\x12\x19\n" +
+	"\areplays\x18\xe0\b \x01(\x04R\areplays\"V\n" +
 	"\fSearchResult\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x1a\n" +
 	"\brequests\x18\x02 \x03(\x06R\brequests\x12\x14\n" +

@@ -462,6 +462,13 @@ func (m *PurgedTable) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Replays != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Replays))
+		i--
+		dAtA[i] = 0x46
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.LivingSources) > 0 {
 		var pksize2 int
 		for _, num := range m.LivingSources {
@@ -959,6 +966,9 @@ func (m *PurgedTable) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Replays != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Replays))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2166,6 +2176,25 @@ func (m *PurgedTable) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LivingSources", wireType)
+			}
+		case 1120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replays", wireType)
+			}
+			m.Replays = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Replays |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -816,6 +816,8 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 - [*Erased* was said while a late upload from before a restore had the row](erased-beside-a-late-upload-from-before-a-restore.md)
 - [*Erased* was said while an engine's own file had the row](erased-beside-an-engines-own-file.md)
 - [*Erased* was said while the catalog had the name of an imported folder](erased-beside-an-imported-folders-name.md)
+- [*Erased* was said beside a late replay of the rows](erased-beside-a-late-replay.md)
+- [*Erased* stayed after imported files were copied back](erased-beside-imported-files-that-were-copied-back.md)
 - [*Erased* was said while an interrupted import's copies had the row](erased-beside-an-interrupted-imports-copies.md)
 - [*Erased* was said while a slow writer's upload had the row](erased-beside-an-open-lease.md)
 - [*Erased* was said while the deletion's own request was in the store](erased-beside-its-own-request.md)

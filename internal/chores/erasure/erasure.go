@@ -12,8 +12,10 @@
 //  3. The shipper writes a checkpoint from the rewritten segments. After the delete delay it trims the earlier links,
 //     unless a backup needs them.
 //  4. This chore searches the store (search.go), and logs what it found. The result counts until the store may have got
-//     objects back, as after a move or a rollback. The search is then repeated. The cluster's own folders are also
+//     objects back, as after a move or a rollback. The search is then repeated. Most places are also
 //     searched once a day, in case someone has copied old objects back.
+//
+// If a writer replays the commit that had "alice", the steps begin again from the second.
 //
 // To add a kind of holder that the catalog knows of, add it to the list in erased.go. To add one that only the store
 // can show, add it to the list in search.go.
@@ -213,7 +215,7 @@ func (e *eraser) step(ctx context.Context) (time.Duration, error) {
 			}
 		}
 		if e.isDueAgain(work) && e.isDue(request{table: work.Table, searches: true}) {
-			if err := e.search(ctx, v, store, work, work.Erased, ownPlaces); err != nil {
+			if err := e.search(ctx, v, store, work, work.Erased, dailyPlaces); err != nil {
 				failure = err
 			} else {
 				e.searchedOn[work.Table] = e.dayOf(work.Table)

@@ -1,6 +1,7 @@
 package erasure_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/packname"
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -225,6 +227,73 @@ func TestAnOldFileThatIsCopiedBackIsFoundWithinADay(t *testing.T) {
 			w.Fatalf("with %s back, the deletion is %v", old[0], w.deletion())
 		}
 		w.wantErased()
+	})
+}
+
+func TestAnOldFileThatIsCopiedBackOutsideTheTablesFolderIsFoundWithinADay(t *testing.T) {
+	cases := map[string]func(*world) (old string){
+		"an imported file": func(w *world) string { w.createTable(0); w.importFile("old/a"); return "old/a" },
+		"an import's copy": func(w *world) string {
+			w.createTable(0)
+			w.importCopyOf("old/a")
+			return w.copiesFolder() + "old/a"
+		},
+		"a dropped source's import": func(w *world) string {
+			w.createTable(0)
+			w.importFile("old/a")
+			source := w.Table("t").Info().Id
+			w.alter(&tampv1.AlterTableRequest{Drop: &tampv1.Cells{}})
+			time.Sleep(2 * time.Minute)
+			w.obey("tamp unneeded")
+			w.Table("t").Drop()
+			w.createTable(source)
+			w.ingest(w.Table("t"))
+			return "old/a"
+		},
+		"a dropped namesake's copy": func(w *world) string {
+			w.createTable(0)
+			old := w.copiesFolder() + "old/a"
+			w.ingest(w.Table("t"))
+			w.Table("t").Drop()
+			w.createTable(0)
+			return old
+		},
+	}
+	for name, begin := range cases {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				clock := &skippingClock{}
+				w := newWorld(t, clock)
+				old := begin(w)
+				w.deleteSecret()
+				w.wantErased()
+				w.put(old)
+				clock.skipped.Store(int64(24 * time.Hour))
+				if time.Sleep(time.Minute); !strings.Contains(w.deletion().KeptBy, old) {
+					w.Fatalf("with %s back, the deletion is %v", old, w.deletion())
+				}
+				w.wantErased()
+			})
+		})
+	}
+}
+
+func TestKnownBugAnOriginalThatIsCopiedBackIsNotNoticed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		clock := &skippingClock{}
+		w := newWorld(t, clock)
+		w.createTable(0)
+		w.importCopyOf("old/a")
+		w.deleteSecret()
+		w.wantErased()
+		w.put("old/a")
+		clock.skipped.Store(int64(24 * time.Hour))
+		var wrong error
+		if time.Sleep(time.Minute); w.isErased() {
+			wrong = errors.New("the deletion is called erased while an original has its rows again")
+		}
+		known.Bug(t, wrong)
 	})
 }
 

@@ -33,6 +33,28 @@ func (s *search) imports(ctx context.Context) (string, error) {
 	return s.firstInImported(ctx, *s.inventory.ImportedUnder, s.judgeImported)
 }
 
+// releasedFiles looks only for imported files and copies that Tamp itself has deleted.
+func (s *search) releasedFiles(ctx context.Context) (string, error) {
+	if s.inventory.ImportedUnder == nil {
+		return "", nil
+	}
+	judge := func(path string) string {
+		if s.inventory.WasReleased(path) {
+			return s.judgeImported(path)
+		}
+		return ""
+	}
+	folder := rules.ImportCopies(s.root, s.work.Table)
+	found, err := s.first(ctx, judge, folder)
+	if found, err = orUnlistable(found, err, folder); found == "" && err == nil && isNarrow(s.inventory.ImportedUnder) {
+		found, err = s.firstInImported(ctx, *s.inventory.ImportedUnder, judge)
+	}
+	return unlessUnlistable(found), err
+}
+
+// isNarrow reports whether a table's imports have a folder in common. If not, the whole bucket must be listed, which is too much for every day.
+func isNarrow(importedUnder *string) bool { return importedUnder != nil && *importedUnder != "" }
+
 func (s *search) firstInImported(ctx context.Context, hidden string, judge judge) (string, error) {
 	folder, exists, err := s.findFolder(ctx, hidden)
 	found := ""
@@ -59,7 +81,7 @@ func (s *search) importsOfSource(ctx context.Context, t source) (found string, f
 		}
 		paths = nil
 	}
-	unlistable, err := s.firstInImported(ctx, *t.importedUnder, func(path string) string {
+	refused, err := s.firstInImported(ctx, *t.importedUnder, func(path string) string {
 		if paths = append(paths, path); len(paths) == objectsPerQuestion && found == "" && failure == nil {
 			ask()
 		}
@@ -74,12 +96,22 @@ func (s *search) importsOfSource(ctx context.Context, t source) (found string, f
 	if found != "" || failure != nil {
 		return found, failure
 	}
-	return unlistable, err
+	return refused, err
+}
+
+const unlistable = "perhaps imported files under"
+
+// unlessUnlistable is for a repeated search. An operator may have let the coordinators list a folder only for the first.
+func unlessUnlistable(found string) string {
+	if strings.HasPrefix(found, unlistable) {
+		return ""
+	}
+	return found
 }
 
 func orUnlistable(found string, err error, folder string) (string, error) {
 	if errors.Is(err, fs.ErrPermission) {
-		return fmt.Sprintf("perhaps imported files under %q, until the coordinators may list that folder", cmp.Or(folder, "/")), nil
+		return fmt.Sprintf("%s %q, until the coordinators may list that folder", unlistable, cmp.Or(folder, "/")), nil
 	}
 	return found, err
 }

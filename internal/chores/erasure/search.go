@@ -24,6 +24,10 @@ var ownPlaces = []place{(*search).chains, (*search).leases, (*search).uploads, (
 // allPlaces are where a first search looks, in order.
 var allPlaces = append(slices.Clone(ownPlaces), (*search).droppedTables, (*search).copies, (*search).imports)
 
+// dailyPlaces are where an erased deletion is searched for again. They leave out whatever may appear without having its rows,
+// such as the original of an imported file that was released later.
+var dailyPlaces = append(slices.Clone(ownPlaces), (*search).droppedTablesAgain, (*search).releasedFiles)
+
 // searchEverywhere takes an old version for the object itself, in a bucket that keeps those.
 func (e *eraser) searchEverywhere(ctx context.Context, v view, store Store, work catalog.ErasureWork) error {
 	if v.bucketKeeps != "" {
@@ -170,19 +174,47 @@ func (s *search) firstInEditions(ctx context.Context, table catalog.TableID, inc
 
 // droppedTables looks where the table's dropped sources and namesakes had files. They have none left, so any object there is a holder.
 func (s *search) droppedTables(ctx context.Context) (string, error) {
-	tables, err := s.sourcesOf(ctx, s.work)
+	tables, err := s.sourcesAndNamesakes(ctx)
 	if err != nil {
 		return "", err
+	}
+	return s.firstOfDropped(ctx, tables)
+}
+
+// droppedTablesAgain leaves out a table that still has files, for which the purge is repeated, and packs, which may be those
+// of tables that were dropped later.
+func (s *search) droppedTablesAgain(ctx context.Context) (string, error) {
+	tables, err := s.sourcesAndNamesakes(ctx)
+	if err != nil {
+		return "", err
+	}
+	for i := range tables {
+		if tables[i].packsThrough = 0; !isNarrow(tables[i].importedUnder) {
+			tables[i].importedUnder = nil
+		}
+	}
+	found, err := s.firstOfDropped(ctx, slices.DeleteFunc(tables, func(t source) bool { return t.hasFiles }))
+	return unlessUnlistable(found), err
+}
+
+func (s *search) sourcesAndNamesakes(ctx context.Context) ([]source, error) {
+	tables, err := s.sourcesOf(ctx, s.work)
+	if err != nil {
+		return nil, err
 	}
 	for _, id := range s.inventory.Namesakes {
 		namesake, _, err := s.askAbout(ctx, id)
 		if err != nil {
-			return "", err
+			return nil, err
 		}
 		// An import that is undone and repeated has the same originals, and this table's own ledger says which of them matter.
 		namesake.importedUnder = nil
 		tables = append(tables, namesake)
 	}
+	return tables, nil
+}
+
+func (s *search) firstOfDropped(ctx context.Context, tables []source) (string, error) {
 	for _, t := range tables {
 		if t.shard == s.id {
 			t.incarnations = s.inventory.Incarnations

@@ -61,7 +61,7 @@ func (e *eraser) planPurge(ctx context.Context, v view, work catalog.ErasureWork
 	if err != nil || slices.ContainsFunc(sources, func(s source) bool { return s.hasFiles }) {
 		return nil, err
 	}
-	purged := &wire.PurgedTable{Table: uint64(work.Table), Requests: slices.Clone(work.ToPurge)}
+	purged := &wire.PurgedTable{Table: uint64(work.Table), Requests: slices.Clone(work.ToPurge), Replays: work.Replays}
 	for _, d := range work.BesideSources {
 		if slices.ContainsFunc(sources, func(s source) bool { return s.isDropped && slices.Contains(d.Erasure.LivingSources, uint64(s.id)) }) {
 			purged.Requests = append(purged.Requests, d.Shown.Request)

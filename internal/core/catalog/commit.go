@@ -31,6 +31,7 @@ func (ap *applier) commit(owner uint64, result *wire.Result) *wire.Outcome {
 	if in := (table.Folder{Root: result.Root, TableID: result.Table}); in.TableID != 0 && in != l.table.state.Folder {
 		return invalid("the paths start with %q, and not with the lease's prefix, %q", in.Path(from, ""), l.table.state.Path(from, ""))
 	}
+	ap.noteReplayOfDeletedRows(l, result)
 	if ap.isPacked(result) {
 		if answer := ap.judgePacked(l, result, from); answer != nil {
 			return answer

@@ -55,7 +55,7 @@ func (ap *applier) changeDeletions(t *Table) *wire.Deletions {
 		Last: had.GetLast(), LastRequest: had.GetLastRequest(), Open: slices.Clone(had.GetOpen()), Ended: slices.Clone(had.GetEnded()),
 		Forgotten: had.GetForgotten(), ForgottenVersion: had.GetForgottenVersion(), JoinedVersion: had.GetJoinedVersion(), Paused: had.GetPaused(),
 		Drops: had.GetDrops(), ForgotDrops: had.GetForgotDrops(),
-		SweptFrom: had.GetSweptFrom(), SweptDrops: had.GetSweptDrops(), Abandoned: had.GetAbandoned(),
+		SweptFrom: had.GetSweptFrom(), SweptDrops: had.GetSweptDrops(), Abandoned: had.GetAbandoned(), Replays: had.GetReplays(),
 	}
 	return t.state.Deletions
 }

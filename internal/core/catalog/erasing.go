@@ -31,13 +31,15 @@ type ErasureWork struct {
 	Erased []*wire.SavedDeletion
 	// BesideSources has those that must be purged again if a table that this one was restored from is dropped.
 	BesideSources []*wire.SavedDeletion
+	// Replays is as in wire.Deletions.
+	Replays uint64
 	// EditionClock is as in Reader. No edition of the table has had a number above LastEdition.
 	EditionClock, LastEdition int64
 }
 
 // ErasureWork looks at one table.
 func (rd *Reader) ErasureWork(t *Table) ErasureWork {
-	work := ErasureWork{Table: t.state.TableID, Source: rd.tables.sourceOf(t.state.TableID)}
+	work := ErasureWork{Table: t.state.TableID, Source: rd.tables.sourceOf(t.state.TableID), Replays: t.state.Deletions.GetReplays()}
 	work.EditionClock, work.LastEdition = rd.holds.EditionClock(), rd.holds.lastEditionOf(t)
 	for _, d := range t.state.Deletions.GetEnded() {
 		if d.Shown.State != tampv1.DeletionState_DELETION_STATE_DONE {

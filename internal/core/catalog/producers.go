@@ -134,6 +134,7 @@ func (ap *applier) advanceProducer(t *Table, req *wire.Result) {
 	if stride.HasOffsets {
 		summary.Span = stride.To - stride.From
 	}
+	ap.markLatestDeletion(t, &summary)
 	ap.buf = append(summary.Append(ap.buf[:0]), kept...)
 	p.Sequence, p.Recent = stride.To, string(ap.buf)
 	if stride.From == 0 {

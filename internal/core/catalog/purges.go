@@ -41,7 +41,7 @@ func init() {
 
 // LevelOfErasureStep returns the level that a step needs.
 func LevelOfErasureStep(step *wire.ErasureStep) uint32 {
-	if len(step.GetPathHashes()) > 0 || slices.ContainsFunc(step.GetPurge().GetTables(), func(t *wire.PurgedTable) bool { return len(t.LivingSources) > 0 }) {
+	if len(step.GetPathHashes()) > 0 || slices.ContainsFunc(step.GetPurge().GetTables(), func(t *wire.PurgedTable) bool { return len(t.LivingSources) > 0 || t.Replays > 0 }) {
 		return wire.Level6
 	}
 	return wire.Level5
@@ -108,7 +108,8 @@ func (ap *applier) beginPurge(tables []*wire.PurgedTable) {
 	next := ap.history.changePurges()
 	next.Begun++
 	for _, purged := range tables {
-		if t := ap.tables.table(TableID(purged.Table)); t != nil {
+		// The keys of a replay that has come since the leader's look may be in the link of this purge's checkpoint, which stays.
+		if t := ap.tables.table(TableID(purged.Table)); t != nil && t.state.Deletions.GetReplays() == purged.Replays {
 			ap.forgetDescriptions(t, purged.Requests, &wire.Erasure{
 				Purges: append([]*wire.ShardPurge{{Shard: ap.shard, Number: next.Begun}}, purged.Elsewhere...), LastCounter: ap.lastCounter,
 				LivingSources: purged.LivingSources,

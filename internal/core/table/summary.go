@@ -25,6 +25,8 @@ type IngestSummary struct {
 	// Of the keys of files with no digests and, if their checksums are weak, of their writer's hash of their bytes.
 	// Beside a doubtful digest, it is of the files' sizes and checksums.
 	Keys uint32
+	// Deletion is no part of the rows. It marks the table's latest deletion when the commit was made, by the low bits of its request.
+	Deletion uint32
 	// A format that stores a CRC32C in each block gives all files of one layout the same checksum. Only Parquet is known not to.
 	// There, and beside a doubtful digest, only the keys show that two results are alike. This is not packed.
 	NeedsKeys bool
@@ -44,6 +46,8 @@ const (
 	SummaryKeys SummaryFlags = 64
 	// This needs level 5. It is only in the packed form, and never in Has.
 	summarySpan SummaryFlags = 128
+	// This needs level 6.
+	SummaryDeletion SummaryFlags = 256
 )
 
 type summaryHash struct {
@@ -52,8 +56,11 @@ type summaryHash struct {
 }
 
 // hashes are in the order in which they are packed.
-func (s *IngestSummary) hashes() [5]summaryHash {
-	return [...]summaryHash{{SummaryDigest, &s.Digest}, {SummaryColumnDigest, &s.ColumnDigest}, {SummaryCells, &s.Cells}, {SummaryRuns, &s.Runs}, {SummaryKeys, &s.Keys}}
+func (s *IngestSummary) hashes() [6]summaryHash {
+	return [...]summaryHash{
+		{SummaryDigest, &s.Digest}, {SummaryColumnDigest, &s.ColumnDigest}, {SummaryCells, &s.Cells}, {SummaryRuns, &s.Runs}, {SummaryKeys, &s.Keys},
+		{SummaryDeletion, &s.Deletion},
+	}
 }
 
 // AddKeys is for a summary that goes by checksums.
@@ -77,7 +84,7 @@ func (s *IngestSummary) AddKeys(req *wire.Result) {
 
 func (s IngestSummary) Append(b []byte) []byte {
 	if s.Span == 0 {
-		b = append(b, byte(s.Has))
+		b = binary.AppendUvarint(b, uint64(s.Has))
 	} else {
 		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(s.Has|summarySpan)), s.Span)
 	}
@@ -126,5 +133,5 @@ func (s IngestSummary) Compare(replay IngestSummary) (difference string, alike b
 	case replay.NeedsKeys && both&SummaryKeys == 0:
 		return "", false
 	}
-	return "", both&SummaryRuns != 0 && (replay.Has^s.Has)&^SummaryKeys == 0 && replay.Runs == s.Runs && (both&SummaryKeys == 0 || replay.Keys == s.Keys)
+	return "", both&SummaryRuns != 0 && (replay.Has^s.Has)&^(SummaryKeys|SummaryDeletion) == 0 && replay.Runs == s.Runs && (both&SummaryKeys == 0 || replay.Keys == s.Keys)
 }
