@@ -23,6 +23,8 @@ const (
 	nodeBytes = 4 << 10
 	// A node is its hash, its height above the leaves, and then each entry's name and value, each after its length.
 	hashBytes = 8
+	// Most nodes have fewer entries than this, so rewriting one needs only the stack for them.
+	usualEntries = 128
 )
 
 // An Entry is a name and its value. In a node above the leaves, it is a child's first name and its packed place.
@@ -149,7 +151,7 @@ func (t *Tree) Write(owner uint64, changes []Entry) (nodes int) {
 	if len(changes) == 0 {
 		return 0
 	}
-	w := writer{Tree: t, owner: owner}
+	w := writer{Tree: t, owner: owner, buf: make([]byte, 0, nodeBytes+nodeBytes/8)}
 	var top []Entry
 	var height uint64
 	if t.root.IsZero() {
@@ -175,7 +177,7 @@ type writer struct {
 // rewrite returns the nodes that take the place of one.
 func (w *writer) rewrite(at segment.Ref, changes []Entry) (height uint64, nodes []Entry) {
 	n := parse(w.read(at))
-	var old, merged []Entry
+	old, merged := make([]Entry, 0, usualEntries), make([]Entry, 0, usualEntries)
 	for n.entries.More() {
 		old = append(old, n.next())
 	}

@@ -84,3 +84,20 @@ func cleanOne(t *testing.T, tree *Tree, random *rand.Rand) {
 		t.Fatalf("a segment outlived its cleaning: %v", err)
 	}
 }
+
+// A writer of a log changes one producer of each table at a time.
+func BenchmarkWriteOneOfAThousand(b *testing.B) {
+	p := &pager.Pager{}
+	p.Use(segment.NewWriter(segment.NewMemory()))
+	tree := Open(p, segment.Ref{})
+	var all []Entry
+	for i := range 1000 {
+		all = append(all, Entry{fmt.Sprintf("prod.metrics.samples.v2-%04d", i), "a sequence and two summaries"})
+	}
+	tree.Write(1, all)
+	b.ReportAllocs()
+	for i := 0; b.Loop(); i++ {
+		tree.Write(1, all[i*37%len(all):][:1])
+		tree.Release()
+	}
+}
