@@ -75,6 +75,7 @@ type shardHost struct {
 	shard     *shard.Shard
 	narrator  narrator
 	rates     rates
+	walks     []walk
 	measured  *catalog.Catalog
 	stopFetch func()
 	given     *tampv1.Placement

@@ -45,6 +45,11 @@ func coordinatorsGovernor() governor {
 
 const coordinatorFew = 2
 
+// Most returns how many processors Go chose when the process started, which follows a container's limit too.
+func Most() int { return atStart }
+
+var atStart = runtime.GOMAXPROCS(0)
+
 var hurry = make(chan struct{}, 1)
 
 // Hurry asks for all processors now, without waiting for the next look, if the process has only one or two.

@@ -138,28 +138,40 @@ const maxTablesOfANarrowPrefix = 4096
 // TablesUnder is TablesAfter for a reader that wants only the tables whose names start with a prefix, and no dropped one.
 // It may yield others too.
 func (rd *Reader) TablesUnder(prefix string, after TableID) func(yield func(*Table) bool) {
-	if prefix == "" {
-		return rd.tables.TablesAfter(after)
-	}
-	var ids []TableID
-	rd.tables.namesInOrder.Ascend(prefix, func(name string, id TableID) bool {
-		if strings.HasPrefix(name, prefix) {
-			ids = append(ids, id)
-		}
-		return strings.HasPrefix(name, prefix) && len(ids) <= maxTablesOfANarrowPrefix
-	})
-	if len(ids) > maxTablesOfANarrowPrefix {
+	ids, narrow := rd.idsUnder(prefix, after)
+	if !narrow {
 		return rd.tables.TablesAfter(after)
 	}
 	slices.Sort(ids)
 	return func(yield func(*Table) bool) {
 		for _, id := range ids {
-			if id > after && !yield(rd.tables.peek(id)) {
+			if !yield(rd.tables.peek(id)) {
 				return
 			}
 		}
 	}
 }
+
+// idsUnder returns the higher ids among a narrow prefix's tables, in no order.
+func (rd *Reader) idsUnder(prefix string, after TableID) (ids []TableID, narrow bool) {
+	if prefix == "" {
+		return nil, false
+	}
+	tables := 0
+	rd.tables.namesInOrder.Ascend(prefix, func(name string, id TableID) bool {
+		if !strings.HasPrefix(name, prefix) {
+			return false
+		}
+		if tables++; id > after {
+			ids = append(ids, id)
+		}
+		return tables <= maxTablesOfANarrowPrefix
+	})
+	return ids, tables <= maxTablesOfANarrowPrefix
+}
+
+// IsAsleep reports whether this is a reader's copy of an idle table.
+func (t *Table) IsAsleep() bool { return t.asleep }
 
 // idsAfter yields the ids of the tables that are awake, and of some on shelves. Either set may change meanwhile.
 func idsAfter[T any](id TableID, awake *btree.Map[TableID, T], s *shelves, among func(*shelf) shelfSet) func(yield func(TableID) bool) {

@@ -122,13 +122,13 @@ func (rd *Reader) Offsets(producer, prefix string) iter.Seq2[string, uint64] {
 		sequence func() uint64
 	}
 	var awake []awakeTable
-	ids, shelves, view := make([]TableID, 0, rd.tables.awake.Len()), rd.tables.shelves.frozen(), rd.pager.View()
-	for t := range rd.tables.AwakeTables {
-		ids = append(ids, t.state.TableID)
+	view := rd.pager.View()
+	add := func(t *Table) {
 		if name := t.state.Spec.GetName(); !t.state.Dropped && strings.HasPrefix(name, prefix) {
 			awake = append(awake, awakeTable{name, t.state.Producers.SequenceLater(producer, view)})
 		}
 	}
+	sleepers := rd.sleepersUnder(prefix, add)
 	return func(yield func(string, uint64) bool) {
 		for _, t := range awake {
 			if !yield(t.name, t.sequence()) {
@@ -136,12 +136,37 @@ func (rd *Reader) Offsets(producer, prefix string) iter.Seq2[string, uint64] {
 			}
 		}
 		var buf []byte
-		for id, packed := range shelves.all {
-			if _, isAwake := slices.BinarySearch(ids, id); isAwake {
-				continue
-			}
+		for packed := range sleepers {
 			buf = append(buf[:0], checkedHeader(packed)...)
 			if name, sequence := table.SequenceInHeader(buf, prefix, producer, view); name != "" && !yield(name, sequence) {
+				return
+			}
+		}
+	}
+}
+
+// sleepersUnder shows a function the tables of a prefix that are awake, and returns the packed headers of the idle ones, for
+// any goroutine. It may give other tables too.
+func (rd *Reader) sleepersUnder(prefix string, awake func(*Table)) iter.Seq[string] {
+	if ids, narrow := rd.idsUnder(prefix, 0); narrow {
+		var headers []string
+		for _, id := range ids {
+			if t := rd.tables.awake.Get(id); t != nil {
+				awake(t)
+			} else {
+				headers = append(headers, rd.tables.shelves.header(id))
+			}
+		}
+		return slices.Values(headers)
+	}
+	ids, shelves := make([]TableID, 0, rd.tables.awake.Len()), rd.tables.shelves.frozen()
+	for t := range rd.tables.AwakeTables {
+		ids = append(ids, t.state.TableID)
+		awake(t)
+	}
+	return func(yield func(string) bool) {
+		for id, packed := range shelves.all {
+			if _, isAwake := slices.BinarySearch(ids, id); !isAwake && !yield(packed) {
 				return
 			}
 		}

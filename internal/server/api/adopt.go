@@ -226,7 +226,7 @@ func (s *Service) sendUnneeded(ctx context.Context, shard uint32, name string, s
 	for seen := tablesPerVisit; seen == tablesPerVisit; {
 		var lists []iter.Seq[*tampv1.Unneeded]
 		seen = 0
-		err := s.withTables(ctx, shard, func(c *catalog.Reader) {
+		err := s.walkTables(ctx, shard, func(c *catalog.Reader) {
 			for t := range c.WithUnneeded(catalog.TableID(after)) {
 				if name == "" || name == t.Spec().GetName() {
 					lists = append(lists, c.Releasable(t, partBytes))

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -29,26 +30,25 @@ var errLagging = status.Error(codes.DeadlineExceeded, "the listing was read too 
 // LimitListings ends listings that lag by so much, or that stalls gives up. It ends the stream itself, because a handler's
 // own context cannot interrupt a Send that waits for the client.
 func LimitListings(lag time.Duration, stalls *intake.Stalls) []grpc.ServerOption {
-	type key struct{}
 	return []grpc.ServerOption{
 		grpc.InTapHandle(func(ctx context.Context, info *tap.Info) (context.Context, error) {
 			switch info.FullMethodName {
 			case tampv1.Tamp_ListFiles_FullMethodName, tampv1.Tamp_FollowTables_FullMethodName, tampv1.Tamp_ListTables_FullMethodName, tampv1.Tamp_ListUnneeded_FullMethodName, tampv1.Tamp_ListOffsets_FullMethodName:
 				ctx, end := context.WithCancelCause(ctx) // The end of the stream cancels the parent.
-				return listingContext{context.WithValue(ctx, key{}, end)}, nil
+				return listingContext{context.WithValue(ctx, listingKey{}, &limitedListing{end: end})}, nil
 			}
 			return ctx, nil
 		}),
 		grpc.ChainStreamInterceptor(func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-			end, limited := stream.Context().Value(key{}).(context.CancelCauseFunc)
+			listing, limited := stream.Context().Value(listingKey{}).(*limitedListing)
 			if !limited {
 				return handler(service, stream)
 			}
-			giveUp := func() { end(errLagging) }
+			giveUp := func() { listing.end(errLagging) }
 			timer := time.AfterFunc(lag, giveUp)
 			defer timer.Stop()
 			paced := &pacedStream{ServerStream: stream, maxLag: lag, endsAt: time.Now().Add(lag), timer: timer, stalls: stalls, giveUp: giveUp}
-			paced.client = clientOf(stream.Context())
+			paced.client, paced.heldBytes = clientOf(stream.Context()), &listing.heldBytes
 			err := handler(service, paced)
 			// Only the readers of files expect empty parts.
 			if err == nil && info.FullMethod == tampv1.Tamp_ListFiles_FullMethodName && paced.lastBytes > 2*partBytes && !throughGateway(stream.Context()) {
@@ -59,6 +59,20 @@ func LimitListings(lag time.Duration, stalls *intake.Stalls) []grpc.ServerOption
 			}
 			return err
 		}),
+	}
+}
+
+type listingKey struct{}
+
+type limitedListing struct {
+	end       context.CancelCauseFunc
+	heldBytes atomic.Int64
+}
+
+// noteHeld says how much memory a listing now keeps besides its parts. That counts whenever it waits for its reader.
+func noteHeld(ctx context.Context, bytes int) {
+	if listing, limited := ctx.Value(listingKey{}).(*limitedListing); limited {
+		listing.heldBytes.Store(int64(bytes))
 	}
 }
 
@@ -82,6 +96,7 @@ type pacedStream struct {
 	client    string
 	giveUp    func()
 	lastBytes int
+	heldBytes *atomic.Int64
 }
 
 func (s *pacedStream) SendMsg(part any) (err error) {
@@ -95,7 +110,7 @@ func (s *pacedStream) SendMsg(part any) (err error) {
 	s.timer.Reset(left)
 	queued := s.lastBytes
 	s.lastBytes = sizeOf(part)
-	s.stalls.Watch(s.client, queued+3*s.lastBytes, s.giveUp, func() { err = s.ServerStream.SendMsg(part) })
+	s.stalls.Watch(s.client, queued+3*s.lastBytes+int(s.heldBytes.Load()), s.giveUp, func() { err = s.ServerStream.SendMsg(part) })
 	return err
 }
 

@@ -56,6 +56,7 @@ type Service struct {
 	longListings listingShares
 	largeRuns    largeRuns
 	rounds       rounds
+	offsetSlots  chan struct{}
 	decoded      intake.Budget
 	pasts        pastCache
 	watch        watch
@@ -69,7 +70,7 @@ type Service struct {
 // New returns the service of a node, which need not be in a cluster yet.
 func New(n *node.Node, certificate func() Certificate, log *slog.Logger) *Service {
 	s := &Service{node: n, certificate: certificate, log: log, Checks: checks.NewDesk(time.Now, s3store.MaxSmallCheckBytes)}
-	s.Lookout = s.newLookout()
+	s.Lookout, s.offsetSlots = s.newLookout(), newOffsetSlots()
 	s.Clock = retention.NewClock(s.otherClocks)
 	return s
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -27,6 +28,11 @@ const (
 	roundPatience = 1500 * time.Millisecond
 	// A round keeps its encodings this long, and all rounds together keep so many bytes. A reader that comes later encodes for itself.
 	sharedFor, maxSharedBytes = time.Second, 64 << 20
+	// A reader that gets every table has a page of each shard in hand, with its own copy of each idle table. So those pages are short.
+	relistedPerPage, relistedTableBytes = 128, 2 << 10
+	// A visit takes no further query after this much work, which is a few milliseconds'. Looking at a table counts as 1, and
+	// unpacking an idle one as much more.
+	roundWorkPerVisit, workOfASleeper = 64 << 10, 128
 )
 
 // A tablesQuery asks for one page of a shard's changes.
@@ -94,7 +100,11 @@ func (s *Service) readWhenDue(ctx context.Context, shard uint32, q tablesQuery, 
 	s.rounds.mu.Unlock()
 	select {
 	case <-r.done:
-		return r, r.err
+		// A round that had too much to do still serves some of its readers, so the next has less.
+		if r.pages[q] != nil {
+			return r, nil
+		}
+		return nil, r.err
 	case <-ctx.Done():
 		return nil, statusOfFault(ctx.Err())
 	}
@@ -111,11 +121,14 @@ func (s *Service) runRound(key roundKey, r *round) {
 	if r.err = s.readRound(ctx, key.shard, r); r.err != nil && ctx.Err() != nil {
 		r.err = status.Errorf(codes.Unavailable, "shard %d was not read within %v; ask again, of any node", key.shard, roundPatience)
 	}
-	if r.err != nil || r.readers == 1 {
+	if r.readers == 1 {
 		return
 	}
 	encodings := &sharedEncodings{allBytes: &s.rounds.sharedBytes}
 	for _, page := range r.pages {
+		if page == nil {
+			continue
+		}
 		for _, change := range page.changes {
 			change.shared = encodings
 		}
@@ -125,39 +138,60 @@ func (s *Service) runRound(key roundKey, r *round) {
 
 var errNoPromise = errors.New("the shard has yet to promise its delete delay")
 
+// readRound takes as many visits as its queries need. A round that is due has its first at once, since a shard has
+// few of those, and readers that are up to date should not fall behind while others start.
 func (s *Service) readRound(ctx context.Context, shard uint32, r *round) error {
-	for {
+	visit, left := s.walkTables, slices.Collect(maps.Keys(r.pages))
+	if r.done != nil {
+		visit = s.withTables
+	}
+	for ; len(left) > 0; visit = s.walkTables {
+		if len(left) == len(r.pages) {
+			r.began = time.Now()
+		}
 		var fault error
-		r.began = time.Now()
-		err := s.withTables(ctx, shard, func(c *catalog.Reader) { fault = r.fill(c) })
-		if err = cmp.Or(err, fault); !errors.Is(err, errNoPromise) {
+		err := visit(ctx, shard, func(c *catalog.Reader) { left, fault = r.fill(c, left) })
+		if err = cmp.Or(err, fault); errors.Is(err, errNoPromise) {
+			err = s.promiseDelay(ctx, shard)
+		}
+		if err != nil {
 			return err
-		}
-		if err := s.promiseDelay(ctx, shard); err != nil {
-			return err
-		}
-	}
-}
-
-// fill runs in the shard's turn, so it only takes images.
-func (r *round) fill(c *catalog.Reader) error {
-	if !c.MayPromiseDelay() {
-		return errNoPromise
-	}
-	r.progress, r.settings = c.Progress(), c.Settings()
-	finders := map[catalog.Progress]*changeFinder{}
-	for q := range r.pages {
-		f := finders[q.since]
-		if f == nil {
-			f = &changeFinder{catalog: c, made: map[changeKey]*tableChange{}}
-			f.changed, f.known = c.ChangedSince(q.since)
-			finders[q.since] = f
-		}
-		if r.pages[q] = f.page(q); f.damaged {
-			return status.Error(codes.Unavailable, "ask another node: "+intact.Complaint("this one's records of a table"))
 		}
 	}
 	return nil
+}
+
+// fill makes the pages of some queries, and returns the others. It runs in the shard's turn, so it only takes images.
+// The round's progress is that of its first visit. As with any later page, the next batch may then repeat some changes.
+func (r *round) fill(c *catalog.Reader, queries []tablesQuery) (left []tablesQuery, _ error) {
+	switch {
+	case !c.MayPromiseDelay():
+		return queries, errNoPromise
+	case len(queries) == len(r.pages):
+		r.progress, r.settings = c.Progress(), c.Settings()
+	case c.Progress().Era != r.progress.Era || c.Progress().Index < r.progress.Index:
+		return queries, errChangedHistory(c.Shard())
+	}
+	finders, work := map[catalog.Progress]*changeFinder{}, 0
+	for ; len(queries) > 0 && work < roundWorkPerVisit; queries = queries[1:] {
+		q := queries[0]
+		f := finders[q.since]
+		if f == nil {
+			f = &changeFinder{catalog: c, made: map[changeKey]*tableChange{}, work: &work}
+			f.changed, f.known = c.ChangedSince(q.since)
+			finders[q.since], work = f, work+len(f.changed)
+		}
+		page := f.page(q)
+		if f.damaged {
+			return queries, status.Error(codes.Unavailable, "ask another node: "+intact.Complaint("this one's records of a table"))
+		}
+		r.pages[q] = page
+	}
+	return queries, nil
+}
+
+func errChangedHistory(shard uint32) error {
+	return status.Errorf(codes.Unavailable, "shard %d changed its history while it was listed; ask again", shard)
 }
 
 // A changeFinder makes the pages of all the queries that have one cursor.
@@ -167,6 +201,8 @@ type changeFinder struct {
 	known   bool
 	made    map[changeKey]*tableChange
 	damaged bool
+	// work counts that of the visit.
+	work *int
 }
 
 type changeKey struct {
@@ -176,12 +212,19 @@ type changeKey struct {
 
 func (f *changeFinder) page(q tablesQuery) *tablesPage {
 	page, seen, last := &tablesPage{relisted: !f.known}, 0, q.after
+	most := tablesPerVisit
+	if page.relisted {
+		most = relistedPerPage
+	}
 	for changed, t := range f.after(q.after, q.prefix) {
-		if seen++; seen > tablesPerVisit {
+		if seen++; seen > most {
 			page.last = last
 			break
 		}
 		last = changed.ID
+		if *f.work++; t != nil && t.IsAsleep() {
+			*f.work += workOfASleeper
+		}
 		name := changed.DroppedName
 		if changed.Kind != catalog.ChangedByDrop {
 			// A table that was dropped before the cursor may still have changes, as its runs are tidied.

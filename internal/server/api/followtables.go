@@ -120,6 +120,7 @@ func (f *tablesFollower) sendBatch(due time.Time) error {
 		})
 	}
 	reading.Wait()
+	noteHeld(ctx, 0)
 	switch {
 	case f.stream.Context().Err() != nil:
 		return statusOfFault(f.stream.Context().Err())
@@ -179,11 +180,14 @@ func (f *tablesFollower) readReplica(ctx context.Context, shard uint32, due time
 		return err
 	}
 	result.progress, result.relisted, result.deleteDelayMs = r.progress, r.pages[q].relisted, r.settings.GetDeleteDelayMs()
+	if result.relisted {
+		noteHeld(ctx, f.bytesOfPagesLike(ctx, r.pages[q]))
+	}
 	result.safeMs = f.msUntil(r.began) + result.deleteDelayMs
 	for {
 		page := r.pages[q]
 		if r.progress.Era != result.progress.Era || page.relisted != result.relisted {
-			return status.Errorf(codes.Unavailable, "shard %d changed its history while it was listed; ask again", shard)
+			return errChangedHistory(shard)
 		}
 		result.begun = result.begun || len(page.changes) > 0
 		if err := w.addPage(page); err != nil || page.last == 0 {
@@ -196,6 +200,18 @@ func (f *tablesFollower) readReplica(ctx context.Context, shard uint32, due time
 			return err
 		}
 	}
+}
+
+// bytesOfPagesLike estimates a page of each shard from one's first. The others may arrive after the reader has stopped reading.
+func (f *tablesFollower) bytesOfPagesLike(ctx context.Context, first *tablesPage) int {
+	tables := len(first.changes)
+	if first.last != 0 {
+		tables = relistedPerPage
+	}
+	if relayed(ctx) == "" {
+		tables *= len(f.progress)
+	}
+	return tables * relistedTableBytes
 }
 
 // relayShard takes one batch of a shard from another node. That waits for its own round, so the readers of all nodes share it.

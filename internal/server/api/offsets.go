@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"iter"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/procs"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -37,7 +39,7 @@ func (s *Service) ListOffsets(req *tampv1.ListOffsetsRequest, stream tampv1.Tamp
 func (s *Service) sendOffsets(shard uint32, req *tampv1.ListOffsetsRequest, stream grpc.ServerStream, send func(*tampv1.ListOffsetsResponse) error) error {
 	var offsets iter.Seq2[string, uint64]
 	var inDoubt bool
-	err := s.withTables(stream.Context(), shard, func(c *catalog.Reader) {
+	err := s.walkTables(stream.Context(), shard, func(c *catalog.Reader) {
 		offsets, inDoubt = c.Offsets(req.Producer, req.Prefix), !c.MayTellSequences()
 	})
 	if err != nil {
@@ -53,6 +55,11 @@ func (s *Service) sendOffsets(shard uint32, req *tampv1.ListOffsetsRequest, stre
 		part = &tampv1.ListOffsetsResponse{}
 		return send(full)
 	}
+	turn := offsetTurn{slots: s.offsetSlots}
+	defer turn.leave()
+	if err := turn.take(stream.Context()); err != nil {
+		return err
+	}
 	for name, offset := range offsets {
 		if offset != 0 && inDoubt {
 			return errSequencesInDoubt
@@ -60,12 +67,41 @@ func (s *Service) sendOffsets(shard uint32, req *tampv1.ListOffsetsRequest, stre
 			part.Offsets = append(part.Offsets, &tampv1.TableOffset{Table: name, Offset: offset})
 		}
 		if seen++; seen%tablesPerVisit == 0 {
-			if err := flush(); err != nil {
+			turn.leave()
+			if err := cmp.Or(flush(), turn.take(stream.Context())); err != nil {
 				return err
 			}
 		}
 	}
+	turn.leave()
 	return flush()
+}
+
+// newOffsetSlots returns room for the calls that read offsets at one time, outside the shards' turns. Hundreds of writers that
+// start together would otherwise leave those turns no processor.
+func newOffsetSlots() chan struct{} { return make(chan struct{}, max(procs.Most()/2, 1)) }
+
+// An offsetTurn is one call's hold on a slot. The call leaves it while it waits for its client.
+type offsetTurn struct {
+	slots chan struct{}
+	taken bool
+}
+
+func (t *offsetTurn) take(ctx context.Context) error {
+	select {
+	case t.slots <- struct{}{}:
+		t.taken = true
+		return nil
+	case <-ctx.Done():
+		return statusOfFault(ctx.Err())
+	}
+}
+
+func (t *offsetTurn) leave() {
+	if t.taken {
+		<-t.slots
+		t.taken = false
+	}
 }
 
 // TrustOffsets implements tampv1.TampServer. A shard that is down does not keep the others from it.

@@ -126,7 +126,7 @@ func (s *Service) visitTables(ctx context.Context, shard uint32, prefix string, 
 	var after catalog.TableID
 	// Each visit is a read of its own. The seat may leave and come back between two, and its new replica starts empty.
 	for more := true; more; {
-		err := s.withTables(ctx, shard, func(c *catalog.Reader) {
+		err := s.walkTables(ctx, shard, func(c *catalog.Reader) {
 			seen, size := 0, 0
 			more = false
 			for t := range c.TablesUnder(prefix, after) {
@@ -164,7 +164,7 @@ func (s *Service) ListJobs(ctx context.Context, req *tampv1.ListJobsRequest) (*t
 			if req.Table != "" {
 				err = s.withTable(ctx, shard, req.Table, describe)
 			} else {
-				err = s.withTables(ctx, shard, func(c *catalog.Reader) { describe(c, nil) })
+				err = s.walkTables(ctx, shard, func(c *catalog.Reader) { describe(c, nil) })
 			}
 			if err == nil {
 				list.add(jobs, more)
@@ -221,8 +221,15 @@ func (l *jobList) fit(jobs iter.Seq[*tampv1.JobStatus]) (fitting []*tampv1.JobSt
 // readShard runs f on the shard's loop, once this replica has everything acknowledged so far. It does so even in a
 // cluster that has been replaced, so it is only for settings. Whatever tells of tables or backups must use withTables.
 func (s *Service) readShard(ctx context.Context, shard uint32, f func(*catalog.Reader)) error {
+	return s.readShardBy(ctx, shard, s.node.Read, f)
+}
+
+// A shardRead is the node's Read or its Walk.
+type shardRead func(ctx context.Context, shard uint32, f func(*catalog.Reader)) error
+
+func (s *Service) readShardBy(ctx context.Context, shard uint32, how shardRead, f func(*catalog.Reader)) error {
 	reaches := func() bool { return s.node.Reaches(shard) }
-	return whileLed(ctx, reaches, func(ctx context.Context) error { return s.node.Read(ctx, shard, f) })
+	return whileLed(ctx, reaches, func(ctx context.Context) error { return how(ctx, shard, f) })
 }
 
 // withTable is withTables for a table that must exist.

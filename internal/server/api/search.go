@@ -48,7 +48,7 @@ func (s *Service) searchTables(ctx context.Context, shard uint32, req *tampv1.Li
 	var after uint64
 	for seen := tablesPerVisit; seen == tablesPerVisit; {
 		seen = 0
-		err := s.withTables(ctx, shard, func(c *catalog.Reader) {
+		err := s.walkTables(ctx, shard, func(c *catalog.Reader) {
 			for t := range c.TablesUnder(req.Prefix, catalog.TableID(after)) {
 				name := t.Spec().GetName()
 				if m, ok := matchOf(name, req.Search, folded); ok && !t.Dropped() && strings.HasPrefix(name, req.Prefix) {

@@ -27,10 +27,19 @@ const readLeasePatience, readLeaseEvery = 500 * time.Millisecond, 20 * time.Mill
 // It first waits a moment for the lease, as a leader does with a command. A replica that has just started, or whose look is
 // a little late, then refuses nobody.
 func (s *Service) withTables(ctx context.Context, shard uint32, f func(*catalog.Reader)) error {
+	return s.readTables(ctx, shard, s.node.Read, f)
+}
+
+// walkTables is withTables for a function that looks at many tables. It waits behind the shard's commits.
+func (s *Service) walkTables(ctx context.Context, shard uint32, f func(*catalog.Reader)) error {
+	return s.readTables(ctx, shard, s.node.Walk, f)
+}
+
+func (s *Service) readTables(ctx context.Context, shard uint32, how shardRead, f func(*catalog.Reader)) error {
 	for began := time.Now(); ; {
 		var refusal *wire.Outcome
 		var lacksOnlyLease bool
-		err := s.readShard(ctx, shard, func(c *catalog.Reader) {
+		err := s.readShardBy(ctx, shard, how, func(c *catalog.Reader) {
 			if refusal = cmp.Or(c.RefuseRead(), c.RefuseIfStale()); refusal == nil {
 				f(c)
 			}
