@@ -12,12 +12,14 @@ import (
 const (
 	// A batch of deletes should take no more than this share of a request's time limit.
 	batchShareOfTimeout = 8
-	leastBatchKeys      = 16
+	leastBatchKeys      = 8
 	// Until a server has shown its speed, a batch has this many keys. A whole page could take the time limit and then be sent again.
-	firstBatchKeys = leastBatchKeys
+	firstBatchKeys = 16
 	// A store that takes each key in turn does more only if it gets more batches at once. So a batch should take only this long,
 	// or so many times as long as a read. The latter keeps batches whole where it is each request that is slow, and not each key.
 	briefBatch, readsPerBatch = 2 * time.Second, 6
+	// If that leaves it fewer keys than this, it should take half as long, so that one caller's few thousand keys make hundreds of batches.
+	fewBatchKeys = 128
 	// So many shortened batches of one Store may be in flight. The budget bounds those in the background.
 	shortBatchesAtOnce = 128
 )
@@ -41,7 +43,11 @@ func (b *batchSizer) observe(n int, took, timeout time.Duration) {
 
 // noteBatch takes the time of a batch of deletes.
 func (s *Store) noteBatch(n int, took time.Duration) {
-	target := min(max(briefBatch, readsPerBatch*s.background.readTime()), s.timeout/batchShareOfTimeout)
+	brief := briefBatch
+	if s.batchSizer.keys() < fewBatchKeys {
+		brief /= 2
+	}
+	target := min(max(brief, readsPerBatch*s.background.readTime()), s.timeout/batchShareOfTimeout)
 	s.batchSizer.aimAt(target, n, took, s.timeout)
 }
 

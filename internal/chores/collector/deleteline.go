@@ -74,7 +74,7 @@ func (l *deleteLine) hasRoomFor(round *Round) bool {
 func (l *deleteLine) add(round *openRound, store *site) error {
 	if store != nil {
 		latest := l.site.Load()
-		if latest != nil && !(latest.hasTermsOf(store) && latest.holdsIn(store.chain) && latest.deleteDelayMs == store.deleteDelayMs) {
+		if latest != nil && (!latest.hasTermsOf(store) || !latest.holdsIn(store.chain) || latest.deleteDelayMs != store.deleteDelayMs) {
 			return errNewTerms
 		}
 		if latest == nil || store.chain.GetSettled() >= latest.chain.GetSettled() {

@@ -23,14 +23,14 @@ type givingWay struct {
 
 func (g givingWay) List(ctx context.Context, prefix, after string) ([]s3store.Entry, error) {
 	for began := g.env.Now(); g.since(began).Abs() < longestGivingWay; {
-		if !g.deletesAreSlow() || !g.env.Sleep(ctx, idleRest) {
+		if !g.deletesHaveTaken(slowDeletes) || !g.env.Sleep(ctx, idleRest) {
 			break
 		}
 	}
 	return g.Store.List(ctx, prefix, after)
 }
 
-func (c *collector) deletesAreSlow() bool {
+func (c *collector) deletesHaveTaken(d time.Duration) bool {
 	since := c.deletingSince.Load()
-	return since != nil && c.since(*since) >= slowDeletes
+	return since != nil && c.since(*since) >= d
 }
