@@ -21,6 +21,7 @@ type tableDeleteRowsCmd struct {
 	Wait   bool     `commandLineOnly:"" help:"Return only once no listing has the rows."`
 	cellFlags
 	removalFlags
+	repeatFlag
 	connectFlags
 }
 
@@ -30,7 +31,7 @@ func (*tableDeleteRowsCmd) Help() string {
 }
 
 func (c *tableDeleteRowsCmd) Run(ctx context.Context, out *console) (err error) {
-	request := &tampv1.DeleteRowsRequest{Table: c.Table, Cells: c.cells()}
+	request := &tampv1.DeleteRowsRequest{Table: c.Table, Cells: c.cells(), LaterRowsToo: c.LaterRowsToo}
 	if c.Where == "" && len(c.Key) == 0 && c.MinKey == "" && c.MaxKey == "" {
 		return usagef(`say which rows: give --where, --key, --min-key or --max-key. For whole cells, use "tamp table drop-windows"`)
 	}

@@ -16,6 +16,11 @@ type removalFlags struct {
 	DryRun bool `xor:"dry-run" commandLineOnly:"" help:"Only say what it would remove."`
 }
 
+// repeatFlag is for a removal that a recovery may have undone.
+type repeatFlag struct {
+	LaterRowsToo bool `commandLineOnly:"" help:"Repeat a removal that a recovery has undone, although it also takes rows that writers have committed since."`
+}
+
 // confirm reports whether to go ahead with removing something. What has no files needs no consent.
 func (f removalFlags) confirm(out *console, what string, files uint64) (bool, error) {
 	switch {
@@ -67,6 +72,7 @@ type tableDropWindowsCmd struct {
 	tableArg
 	cellFlags
 	removalFlags
+	repeatFlag
 	connectFlags
 }
 
@@ -88,7 +94,7 @@ func (c *tableDropWindowsCmd) Run(ctx context.Context, out *console) error {
 		// With no files, nobody has agreed to lose those that may be arriving. A salvage must know of the drop all the same, if it was meant.
 		if e.files > 0 || c.Yes && conn.Node.GetStoredLevel() >= wire.Level4 {
 			request := remote.AlterationOf(e.table)
-			request.Drop, request.DropFoundNothing = c.cells(), e.files == 0
+			request.Drop, request.DropFoundNothing, request.LaterRowsToo = c.cells(), e.files == 0, c.LaterRowsToo && e.files > 0
 			if _, err := conn.AlterTable(ctx, request); err != nil {
 				return err
 			}

@@ -34,7 +34,9 @@ type DeleteRows struct {
 	// With a condition: the hash of the declarations that it was made for.
 	Columns uint64 `protobuf:"fixed64,5,opt,name=columns,proto3" json:"columns,omitempty"`
 	// From level 6: the restore that carries it into this table, which that restore is still filling.
-	Restoring     string `protobuf:"bytes,6,opt,name=restoring,proto3" json:"restoring,omitempty"`
+	Restoring string `protobuf:"bytes,6,opt,name=restoring,proto3" json:"restoring,omitempty"`
+	// From level 6: as in the request.
+	LaterRowsToo  bool `protobuf:"varint,1100,opt,name=later_rows_too,json=laterRowsToo,proto3" json:"later_rows_too,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -111,6 +113,137 @@ func (x *DeleteRows) GetRestoring() string {
 	return ""
 }
 
+func (x *DeleteRows) GetLaterRowsToo() bool {
+	if x != nil {
+		return x.LaterRowsToo
+	}
+	return false
+}
+
+// From level 6: the deletions and drops of cells that recoveries have undone. See catalog/lostremovals.go.
+type LostRemovals struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By their tables' rising ids.
+	Removals      []*LostRemoval `protobuf:"bytes,1,rep,name=removals,proto3" json:"removals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostRemovals) Reset() {
+	*x = LostRemovals{}
+	mi := &file_internal_wire_deletion_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostRemovals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostRemovals) ProtoMessage() {}
+
+func (x *LostRemovals) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_deletion_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostRemovals.ProtoReflect.Descriptor instead.
+func (*LostRemovals) Descriptor() ([]byte, []int) {
+	return file_internal_wire_deletion_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LostRemovals) GetRemovals() []*LostRemoval {
+	if x != nil {
+		return x.Removals
+	}
+	return nil
+}
+
+type LostRemoval struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Table   uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
+	Request uint64                 `protobuf:"fixed64,2,opt,name=request,proto3" json:"request,omitempty"`
+	Cells   *v1.Cells              `protobuf:"bytes,3,opt,name=cells,proto3" json:"cells,omitempty"`
+	// The hash of its description.
+	Description uint64 `protobuf:"fixed64,4,opt,name=description,proto3" json:"description,omitempty"`
+	// A writer has since committed to its cells.
+	Overtaken     bool `protobuf:"varint,5,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostRemoval) Reset() {
+	*x = LostRemoval{}
+	mi := &file_internal_wire_deletion_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostRemoval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostRemoval) ProtoMessage() {}
+
+func (x *LostRemoval) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_deletion_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostRemoval.ProtoReflect.Descriptor instead.
+func (*LostRemoval) Descriptor() ([]byte, []int) {
+	return file_internal_wire_deletion_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LostRemoval) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *LostRemoval) GetRequest() uint64 {
+	if x != nil {
+		return x.Request
+	}
+	return 0
+}
+
+func (x *LostRemoval) GetCells() *v1.Cells {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+func (x *LostRemoval) GetDescription() uint64 {
+	if x != nil {
+		return x.Description
+	}
+	return 0
+}
+
+func (x *LostRemoval) GetOvertaken() bool {
+	if x != nil {
+		return x.Overtaken
+	}
+	return false
+}
+
 // What the leader has found of some open deletions. It may be old: a cell that has none of a deletion's rows never gets any.
 type DeletionProgress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -126,7 +259,7 @@ type DeletionProgress struct {
 
 func (x *DeletionProgress) Reset() {
 	*x = DeletionProgress{}
-	mi := &file_internal_wire_deletion_proto_msgTypes[1]
+	mi := &file_internal_wire_deletion_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -138,7 +271,7 @@ func (x *DeletionProgress) String() string {
 func (*DeletionProgress) ProtoMessage() {}
 
 func (x *DeletionProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_deletion_proto_msgTypes[1]
+	mi := &file_internal_wire_deletion_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -151,7 +284,7 @@ func (x *DeletionProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletionProgress.ProtoReflect.Descriptor instead.
 func (*DeletionProgress) Descriptor() ([]byte, []int) {
-	return file_internal_wire_deletion_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_deletion_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DeletionProgress) GetVersion() uint64 {
@@ -203,7 +336,7 @@ type DeletionCount struct {
 
 func (x *DeletionCount) Reset() {
 	*x = DeletionCount{}
-	mi := &file_internal_wire_deletion_proto_msgTypes[2]
+	mi := &file_internal_wire_deletion_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -215,7 +348,7 @@ func (x *DeletionCount) String() string {
 func (*DeletionCount) ProtoMessage() {}
 
 func (x *DeletionCount) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_deletion_proto_msgTypes[2]
+	mi := &file_internal_wire_deletion_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -228,7 +361,7 @@ func (x *DeletionCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletionCount.ProtoReflect.Descriptor instead.
 func (*DeletionCount) Descriptor() ([]byte, []int) {
-	return file_internal_wire_deletion_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_deletion_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DeletionCount) GetRequest() uint64 {
@@ -279,7 +412,7 @@ type CellRange struct {
 
 func (x *CellRange) Reset() {
 	*x = CellRange{}
-	mi := &file_internal_wire_deletion_proto_msgTypes[3]
+	mi := &file_internal_wire_deletion_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -291,7 +424,7 @@ func (x *CellRange) String() string {
 func (*CellRange) ProtoMessage() {}
 
 func (x *CellRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_deletion_proto_msgTypes[3]
+	mi := &file_internal_wire_deletion_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -304,7 +437,7 @@ func (x *CellRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellRange.ProtoReflect.Descriptor instead.
 func (*CellRange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_deletion_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_deletion_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CellRange) GetFirstPartition() string {
@@ -368,7 +501,7 @@ type Deletions struct {
 
 func (x *Deletions) Reset() {
 	*x = Deletions{}
-	mi := &file_internal_wire_deletion_proto_msgTypes[4]
+	mi := &file_internal_wire_deletion_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +513,7 @@ func (x *Deletions) String() string {
 func (*Deletions) ProtoMessage() {}
 
 func (x *Deletions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_deletion_proto_msgTypes[4]
+	mi := &file_internal_wire_deletion_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +526,7 @@ func (x *Deletions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletions.ProtoReflect.Descriptor instead.
 func (*Deletions) Descriptor() ([]byte, []int) {
-	return file_internal_wire_deletion_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_deletion_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Deletions) GetReplays() uint64 {
@@ -504,7 +637,7 @@ type Copies struct {
 
 func (x *Copies) Reset() {
 	*x = Copies{}
-	mi := &file_internal_wire_deletion_proto_msgTypes[5]
+	mi := &file_internal_wire_deletion_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +649,7 @@ func (x *Copies) String() string {
 func (*Copies) ProtoMessage() {}
 
 func (x *Copies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_deletion_proto_msgTypes[5]
+	mi := &file_internal_wire_deletion_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +662,7 @@ func (x *Copies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copies.ProtoReflect.Descriptor instead.
 func (*Copies) Descriptor() ([]byte, []int) {
-	return file_internal_wire_deletion_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_deletion_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Copies) GetAll() []*Copy {
@@ -551,7 +684,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_internal_wire_deletion_proto_msgTypes[6]
+	mi := &file_internal_wire_deletion_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +696,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_deletion_proto_msgTypes[6]
+	mi := &file_internal_wire_deletion_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +709,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_internal_wire_deletion_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_deletion_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Copy) GetShown() *v1.TableCopy {
@@ -623,7 +756,7 @@ type SavedDeletion struct {
 
 func (x *SavedDeletion) Reset() {
 	*x = SavedDeletion{}
-	mi := &file_internal_wire_deletion_proto_msgTypes[7]
+	mi := &file_internal_wire_deletion_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +768,7 @@ func (x *SavedDeletion) String() string {
 func (*SavedDeletion) ProtoMessage() {}
 
 func (x *SavedDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_deletion_proto_msgTypes[7]
+	mi := &file_internal_wire_deletion_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +781,7 @@ func (x *SavedDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedDeletion.ProtoReflect.Descriptor instead.
 func (*SavedDeletion) Descriptor() ([]byte, []int) {
-	return file_internal_wire_deletion_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_deletion_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SavedDeletion) GetShown() *v1.Deletion {
@@ -746,7 +879,7 @@ var File_internal_wire_deletion_proto protoreflect.FileDescriptor
 
 const file_internal_wire_deletion_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/wire/deletion.proto\x12\ttamp.wire\x1a\x1binternal/wire/erasure.proto\x1a\x1cproto/tamp/v1/deletion.proto\x1a\x1bproto/tamp/v1/rewrite.proto\"\xda\x01\n" +
+	"\x1cinternal/wire/deletion.proto\x12\ttamp.wire\x1a\x1binternal/wire/erasure.proto\x1a\x1cproto/tamp/v1/deletion.proto\x1a\x1bproto/tamp/v1/rewrite.proto\x1a\x19proto/tamp/v1/table.proto\"\x81\x02\n" +
 	"\n" +
 	"DeleteRows\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12-\n" +
@@ -754,7 +887,16 @@ const file_internal_wire_deletion_proto_rawDesc = "" +
 	"\x06filter\x18\x03 \x01(\v2\x12.tamp.v1.RowFilterR\x06filter\x12#\n" +
 	"\rlast_deletion\x18\x04 \x01(\x04R\flastDeletion\x12\x18\n" +
 	"\acolumns\x18\x05 \x01(\x06R\acolumns\x12\x1c\n" +
-	"\trestoring\x18\x06 \x01(\tR\trestoring\"\xaf\x01\n" +
+	"\trestoring\x18\x06 \x01(\tR\trestoring\x12%\n" +
+	"\x0elater_rows_too\x18\xcc\b \x01(\bR\flaterRowsToo\"B\n" +
+	"\fLostRemovals\x122\n" +
+	"\bremovals\x18\x01 \x03(\v2\x16.tamp.wire.LostRemovalR\bremovals\"\xa3\x01\n" +
+	"\vLostRemoval\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x18\n" +
+	"\arequest\x18\x02 \x01(\x06R\arequest\x12$\n" +
+	"\x05cells\x18\x03 \x01(\v2\x0e.tamp.v1.CellsR\x05cells\x12 \n" +
+	"\vdescription\x18\x04 \x01(\x06R\vdescription\x12\x1c\n" +
+	"\tovertaken\x18\x05 \x01(\bR\tovertaken\"\xaf\x01\n" +
 	"\x10DeletionProgress\x12\x18\n" +
 	"\aversion\x18\x1e \x01(\x04R\aversion\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12 \n" +
@@ -824,42 +966,47 @@ func file_internal_wire_deletion_proto_rawDescGZIP() []byte {
 	return file_internal_wire_deletion_proto_rawDescData
 }
 
-var file_internal_wire_deletion_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_wire_deletion_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_wire_deletion_proto_goTypes = []any{
 	(*DeleteRows)(nil),            // 0: tamp.wire.DeleteRows
-	(*DeletionProgress)(nil),      // 1: tamp.wire.DeletionProgress
-	(*DeletionCount)(nil),         // 2: tamp.wire.DeletionCount
-	(*CellRange)(nil),             // 3: tamp.wire.CellRange
-	(*Deletions)(nil),             // 4: tamp.wire.Deletions
-	(*Copies)(nil),                // 5: tamp.wire.Copies
-	(*Copy)(nil),                  // 6: tamp.wire.Copy
-	(*SavedDeletion)(nil),         // 7: tamp.wire.SavedDeletion
-	(*v1.Deletion)(nil),           // 8: tamp.v1.Deletion
-	(*v1.RowFilter)(nil),          // 9: tamp.v1.RowFilter
-	(*v1.AbandonedDeletions)(nil), // 10: tamp.v1.AbandonedDeletions
-	(*v1.TableCopy)(nil),          // 11: tamp.v1.TableCopy
-	(*Erasure)(nil),               // 12: tamp.wire.Erasure
+	(*LostRemovals)(nil),          // 1: tamp.wire.LostRemovals
+	(*LostRemoval)(nil),           // 2: tamp.wire.LostRemoval
+	(*DeletionProgress)(nil),      // 3: tamp.wire.DeletionProgress
+	(*DeletionCount)(nil),         // 4: tamp.wire.DeletionCount
+	(*CellRange)(nil),             // 5: tamp.wire.CellRange
+	(*Deletions)(nil),             // 6: tamp.wire.Deletions
+	(*Copies)(nil),                // 7: tamp.wire.Copies
+	(*Copy)(nil),                  // 8: tamp.wire.Copy
+	(*SavedDeletion)(nil),         // 9: tamp.wire.SavedDeletion
+	(*v1.Deletion)(nil),           // 10: tamp.v1.Deletion
+	(*v1.RowFilter)(nil),          // 11: tamp.v1.RowFilter
+	(*v1.Cells)(nil),              // 12: tamp.v1.Cells
+	(*v1.AbandonedDeletions)(nil), // 13: tamp.v1.AbandonedDeletions
+	(*v1.TableCopy)(nil),          // 14: tamp.v1.TableCopy
+	(*Erasure)(nil),               // 15: tamp.wire.Erasure
 }
 var file_internal_wire_deletion_proto_depIdxs = []int32{
-	8,  // 0: tamp.wire.DeleteRows.deletion:type_name -> tamp.v1.Deletion
-	9,  // 1: tamp.wire.DeleteRows.filter:type_name -> tamp.v1.RowFilter
-	2,  // 2: tamp.wire.DeletionProgress.counts:type_name -> tamp.wire.DeletionCount
-	3,  // 3: tamp.wire.DeletionCount.cells:type_name -> tamp.wire.CellRange
-	7,  // 4: tamp.wire.Deletions.open:type_name -> tamp.wire.SavedDeletion
-	7,  // 5: tamp.wire.Deletions.ended:type_name -> tamp.wire.SavedDeletion
-	8,  // 6: tamp.wire.Deletions.drops:type_name -> tamp.v1.Deletion
-	10, // 7: tamp.wire.Deletions.abandoned:type_name -> tamp.v1.AbandonedDeletions
-	6,  // 8: tamp.wire.Copies.all:type_name -> tamp.wire.Copy
-	11, // 9: tamp.wire.Copy.shown:type_name -> tamp.v1.TableCopy
-	8,  // 10: tamp.wire.SavedDeletion.shown:type_name -> tamp.v1.Deletion
-	9,  // 11: tamp.wire.SavedDeletion.filter:type_name -> tamp.v1.RowFilter
-	3,  // 12: tamp.wire.SavedDeletion.left:type_name -> tamp.wire.CellRange
-	12, // 13: tamp.wire.SavedDeletion.erasure:type_name -> tamp.wire.Erasure
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	10, // 0: tamp.wire.DeleteRows.deletion:type_name -> tamp.v1.Deletion
+	11, // 1: tamp.wire.DeleteRows.filter:type_name -> tamp.v1.RowFilter
+	2,  // 2: tamp.wire.LostRemovals.removals:type_name -> tamp.wire.LostRemoval
+	12, // 3: tamp.wire.LostRemoval.cells:type_name -> tamp.v1.Cells
+	4,  // 4: tamp.wire.DeletionProgress.counts:type_name -> tamp.wire.DeletionCount
+	5,  // 5: tamp.wire.DeletionCount.cells:type_name -> tamp.wire.CellRange
+	9,  // 6: tamp.wire.Deletions.open:type_name -> tamp.wire.SavedDeletion
+	9,  // 7: tamp.wire.Deletions.ended:type_name -> tamp.wire.SavedDeletion
+	10, // 8: tamp.wire.Deletions.drops:type_name -> tamp.v1.Deletion
+	13, // 9: tamp.wire.Deletions.abandoned:type_name -> tamp.v1.AbandonedDeletions
+	8,  // 10: tamp.wire.Copies.all:type_name -> tamp.wire.Copy
+	14, // 11: tamp.wire.Copy.shown:type_name -> tamp.v1.TableCopy
+	10, // 12: tamp.wire.SavedDeletion.shown:type_name -> tamp.v1.Deletion
+	11, // 13: tamp.wire.SavedDeletion.filter:type_name -> tamp.v1.RowFilter
+	5,  // 14: tamp.wire.SavedDeletion.left:type_name -> tamp.wire.CellRange
+	15, // 15: tamp.wire.SavedDeletion.erasure:type_name -> tamp.wire.Erasure
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_deletion_proto_init() }
@@ -868,14 +1015,14 @@ func file_internal_wire_deletion_proto_init() {
 		return
 	}
 	file_internal_wire_erasure_proto_init()
-	file_internal_wire_deletion_proto_msgTypes[7].OneofWrappers = []any{}
+	file_internal_wire_deletion_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_deletion_proto_rawDesc), len(file_internal_wire_deletion_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -22,7 +22,7 @@ func init() {
 		check: rules.CheckAlter, table: (*tampv1.AlterTableRequest).GetTable, needsAs: (*lookahead).needsOfAlter, work: (*lookahead).workOfAlter,
 		applyAs: (*applier).alterTable,
 		level: func(req *tampv1.AlterTableRequest) uint32 {
-			if req.GetLostFiles() != nil {
+			if req.GetLostFiles() != nil || req.GetLaterRowsToo() {
 				return wire.Level6
 			}
 			if req.GetSafeDefaults() || req.Packs != nil || policyNeedsLevel5(req.GetPolicy()) || req.GetIceberg() != nil && req.Iceberg.BlindAppends != nil ||
@@ -100,6 +100,11 @@ func (ap *applier) alterTable(cmd *wire.Command, req *tampv1.AlterTableRequest) 
 	if refusal := t.state.JudgeColumns(spec, extended); refusal != nil {
 		return refusal
 	}
+	if req.GetDrop() != nil {
+		if refusal := ap.history.refuseRepeat(t, "", req.GetDrop(), req.GetLaterRowsToo()); refusal != nil {
+			return refusal
+		}
+	}
 	// Only this change can be refused, so it comes first.
 	if req.GetRemove() != nil {
 		if answer := ap.removeFile(t, req.GetRemove(), cmd.GetFoundInputs()); answer != nil {
@@ -144,6 +149,7 @@ func (ap *applier) alterTable(cmd *wire.Command, req *tampv1.AlterTableRequest) 
 	}
 	if t.state.DeletingPaused && !deletingPaused {
 		ap.tables.suspects.Insert(t.state.TableID)
+		ap.history.forgetLostRemovals(t)
 	}
 	t.state.WasHandedOver = t.state.WasHandedOver || t.state.Exported && !exported && !t.state.Borrowed && ap.Level() >= wire.Level4
 	t.state.MergingPaused, t.state.DeletingPaused, t.state.Exported = mergingPaused, deletingPaused, exported

@@ -23,7 +23,7 @@ func init() {
 	register[*wire.Command_DeleteRows]((*wire.Command).GetDeleteRows, command[*wire.DeleteRows]{
 		gate: (*shardState).RefuseWrite, check: rules.CheckDeletion, tableID: (*wire.DeleteRows).GetTable, apply: (*applier).deleteRows,
 		level: func(req *wire.DeleteRows) uint32 {
-			if req.GetRestoring() != "" {
+			if req.GetRestoring() != "" || req.GetLaterRowsToo() {
 				return wire.Level6
 			}
 			return 0
@@ -113,6 +113,10 @@ func (ap *applier) deleteRows(req *wire.DeleteRows) *wire.Outcome {
 	if refusal := t.state.RefuseDeletion(req); refusal != nil {
 		return refusal
 	}
+	if refusal := ap.history.refuseRepeat(t, req.Deletion.Description, req.Deletion.Cells, req.LaterRowsToo); refusal != nil {
+		return refusal
+	}
+	ap.history.noteRepeat(t, req.Deletion.Description, req.Deletion.Cells)
 	ap.tables.noteCopy(t)
 	d, deletions := t.state.NewDeletion(req), ap.changeDeletions(t)
 	d.LastJob = uint64(ap.jobs.lastJob)

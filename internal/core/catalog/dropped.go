@@ -134,6 +134,7 @@ func (ap *applier) dropTable(req *tampv1.DropTableRequest) *wire.Outcome {
 	ap.tables.indexDownsampling(t)
 	ap.tables.setAddColumnsBefore(t, 0)
 	ap.history.setFoundLoss(t, nil)
+	ap.history.forgetLostRemovals(t)
 	ap.tables.formats[t.state.Spec.GetFormat()]--
 	if ap.tables.formats[t.state.Spec.GetFormat()] == 0 {
 		delete(ap.tables.formats, t.state.Spec.GetFormat())

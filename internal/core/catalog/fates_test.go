@@ -106,7 +106,7 @@ func TestEachFieldOfAnAlterationIsNamedAmongLostChangesOrIsNoChange(t *testing.T
 	const named = "it is named"
 	alterations := fates{
 		named: `policy merging_paused deleting_paused format_options schema iceberg retention drop remove restored joining downsampling resume_deletions safe_defaults packs`,
-		"it only says which table, or how to judge the request": "table id revision checked_version drop_found_nothing",
+		"it only says which table, or how to judge the request": "table id revision checked_version drop_found_nothing later_rows_too",
 		"no row or setting depends on it":                       "merge lost_files",
 		"it is acknowledged only once it is saved":              "exported",
 	}

@@ -81,6 +81,7 @@ func (ap *applier) commitIngest(l *lease, req *wire.Result, from Origin, origina
 	ap.advanceProducer(t, req)
 	if original == nil {
 		ap.history.noteReadAgain(t, req)
+		ap.history.overtakeLostRemovals(t, req.Runs)
 	}
 	ap.dropReplaced(t, req, from)
 	ap.addRuns(t, ap.runsWithOffsets(req), from)

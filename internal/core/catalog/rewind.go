@@ -151,6 +151,7 @@ func (off *Offline) revive(old *Table, forgotImports bool) {
 	off.reviveKeepers(t, now.Deletions.GetEnded(), len(successors) > 0)
 	off.tables.noteRevived(t, now.Dropped)
 	off.noteAbandoned(t, &now)
+	off.history.noteLostRemovals(t, now.Removals())
 }
 
 // takeOutOfLeft takes files out of every record of those that have left a table, and gives others new successors.

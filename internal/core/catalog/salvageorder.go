@@ -35,6 +35,7 @@ func (ap *applier) noteDrop(t *Table, cells *tampv1.Cells, fingerprint uint64) {
 	if ap.Level() < wire.Level4 {
 		return
 	}
+	ap.history.noteRepeat(t, "", cells)
 	d := ap.changeDeletions(t)
 	d.LastRequest = table.Mix(fingerprint, t.state.Revision, ap.lastCounter, uint64(ap.timeMs))
 	d.ForgotDrops = d.ForgotDrops || len(d.Drops) == maxDrops

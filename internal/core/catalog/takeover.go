@@ -154,6 +154,7 @@ func (ap *applier) inherit(local *Catalog) {
 	ap.inheritLost(local)
 	ap.history.inheritChanges(local)
 	ap.awaitLostImports(local)
+	ap.inheritLostRemovals(local)
 	ap.history.noteTokens(local.state.history.KnownTokens())
 	ap.history.noteIncarnations(earlier.get(local.state.parts).GetIncarnations()...)
 	// Such a revocation was never acknowledged, but somebody wanted it.

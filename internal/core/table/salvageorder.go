@@ -56,7 +56,12 @@ func UndoesDeletions(numbers []uint64) string {
 }
 
 func (t *State) Touches(in *wire.Ingest, cells *tampv1.Cells) bool {
-	for run := range runstore.Each(string(in.Runs)) {
+	return t.RunsTouch(string(in.Runs), cells)
+}
+
+// RunsTouch reports whether any of some packed runs goes into some cells.
+func (t *State) RunsTouch(packed string, cells *tampv1.Cells) bool {
+	for run := range runstore.Each(packed) {
 		if run.In(cells) || t.HomeCell(run.Cell).In(cells) {
 			return true
 		}

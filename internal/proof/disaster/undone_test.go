@@ -25,3 +25,23 @@ func TestACloneAndAnExportOfABackupNameTheDeletionsSince(t *testing.T) {
 	r.takeDisks()
 	wantNamed("export", "--backup", id, "--unpaused", "--store-endpoint", r.store.endpoint, "--bucket", "bucket")
 }
+
+func TestARepeatedDeletionAsksBeforeItTakesReplayedRows(t *testing.T) {
+	t.Parallel()
+	r := start(t, oneNode)
+	r.add(r.createTable("t"), "u1", "old")
+	backup := r.tamp("backup", "create")
+	r.deleteKey("t", "u1")
+	r.tamp("table", "drop-windows", "t", "--window", "0", "--yes")
+	r.goBackTo(backup)
+	r.add("t", "u1", "new")
+	for _, repeat := range [][]string{{"table", "delete-rows", "t", "--key", "u1", "--yes"}, {"table", "drop-windows", "t", "--window", "0", "--yes"}} {
+		_, _, err := r.runWithMessages("", repeat...)
+		r.wantError(err, "--later-rows-too")
+	}
+	if rows := r.tamp("scan", "t"); !strings.Contains(rows, "new") {
+		t.Errorf("the table has %q", rows)
+	}
+	r.tamp("table", "delete-rows", "t", "--key", "u1", "--yes", "--later-rows-too")
+	r.tamp("table", "drop-windows", "t", "--window", "0", "--yes", "--later-rows-too")
+}

@@ -126,7 +126,7 @@ func deletionOf(req *tampv1.DeleteRowsRequest, spec *tampv1.TableSpec) (*wire.De
 		}
 	}
 	return &wire.DeleteRows{
-		Table: req.Id, LastDeletion: req.LastDeletion, Filter: filter, Columns: catalog.HashOfColumns(spec),
+		Table: req.Id, LastDeletion: req.LastDeletion, Filter: filter, Columns: catalog.HashOfColumns(spec), LaterRowsToo: req.LaterRowsToo,
 		Deletion: &tampv1.Deletion{
 			Request: req.Request, Cells: cmp.Or(req.Cells, &tampv1.Cells{}), Description: words.DescribeDeletion(req.Where, keys), RequestedUnixMs: time.Now().UnixMilli(),
 		},

@@ -99,7 +99,10 @@ type DeleteRowsRequest struct {
 	LastDeletion uint64 `protobuf:"varint,8,opt,name=last_deletion,json=lastDeletion,proto3" json:"last_deletion,omitempty"`
 	// Only for a table's restore, in place of the cells, the keys and the predicate. The deletion is the one of this request that was
 	// open in the state which the restore copies. It stays paused in the copy until an operator resumes it. Needs level 6.
-	CarriedFrom   *PastTable `protobuf:"bytes,9,opt,name=carried_from,json=carriedFrom,proto3" json:"carried_from,omitempty"`
+	CarriedFrom *PastTable `protobuf:"bytes,9,opt,name=carried_from,json=carriedFrom,proto3" json:"carried_from,omitempty"`
+	// Go ahead although a recovery has undone just such a deletion, and writers have since committed to its cells.
+	// Their rows may be later than the deletion that this repeats, so without this it is a conflict. Needs level 6.
+	LaterRowsToo  bool `protobuf:"varint,1100,opt,name=later_rows_too,json=laterRowsToo,proto3" json:"later_rows_too,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -195,6 +198,13 @@ func (x *DeleteRowsRequest) GetCarriedFrom() *PastTable {
 		return x.CarriedFrom
 	}
 	return nil
+}
+
+func (x *DeleteRowsRequest) GetLaterRowsToo() bool {
+	if x != nil {
+		return x.LaterRowsToo
+	}
+	return false
 }
 
 // A table as a backup has it, or as it was at some time.
@@ -878,7 +888,7 @@ var File_proto_tamp_v1_deletion_proto protoreflect.FileDescriptor
 
 const file_proto_tamp_v1_deletion_proto_rawDesc = "" +
 	"\n" +
-	"\x1cproto/tamp/v1/deletion.proto\x12\atamp.v1\x1a\x1dproto/tamp/v1/predicate.proto\x1a\x1bproto/tamp/v1/rewrite.proto\x1a\x19proto/tamp/v1/table.proto\"\xbf\x02\n" +
+	"\x1cproto/tamp/v1/deletion.proto\x12\atamp.v1\x1a\x1dproto/tamp/v1/predicate.proto\x1a\x1bproto/tamp/v1/rewrite.proto\x1a\x19proto/tamp/v1/table.proto\"\xe6\x02\n" +
 	"\x11DeleteRowsRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12$\n" +
 	"\x05cells\x18\x02 \x01(\v2\x0e.tamp.v1.CellsR\x05cells\x12%\n" +
@@ -888,7 +898,8 @@ const file_proto_tamp_v1_deletion_proto_rawDesc = "" +
 	"\arequest\x18\x06 \x01(\x06R\arequest\x12\x0e\n" +
 	"\x02id\x18\a \x01(\x04R\x02id\x12#\n" +
 	"\rlast_deletion\x18\b \x01(\x04R\flastDeletion\x125\n" +
-	"\fcarried_from\x18\t \x01(\v2\x12.tamp.v1.PastTableR\vcarriedFrom\"I\n" +
+	"\fcarried_from\x18\t \x01(\v2\x12.tamp.v1.PastTableR\vcarriedFrom\x12%\n" +
+	"\x0elater_rows_too\x18\xcc\b \x01(\bR\flaterRowsToo\"I\n" +
 	"\tPastTable\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +
 	"\x06backup\x18\x02 \x01(\tR\x06backup\x12\x0e\n" +

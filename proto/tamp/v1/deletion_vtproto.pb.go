@@ -49,6 +49,18 @@ func (m *DeleteRowsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LaterRowsToo {
+		i--
+		if m.LaterRowsToo {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x44
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.CarriedFrom != nil {
 		size, err := m.CarriedFrom.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -772,6 +784,9 @@ func (m *DeleteRowsRequest) SizeVT() (n int) {
 		l = m.CarriedFrom.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.LaterRowsToo {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1297,6 +1312,26 @@ func (m *DeleteRowsRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LaterRowsToo", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LaterRowsToo = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

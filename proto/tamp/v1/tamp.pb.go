@@ -1579,7 +1579,9 @@ type AlterTableRequest struct {
 	// Turns packs on, or begins to end them.
 	Packs *bool `protobuf:"varint,900,opt,name=packs,proto3,oneof" json:"packs,omitempty"`
 	// With the table's id, and nothing else. The revision neither counts nor rises. A writer may send it. It needs level 6.
-	LostFiles     *LostFiles `protobuf:"bytes,1100,opt,name=lost_files,json=lostFiles,proto3" json:"lost_files,omitempty"`
+	LostFiles *LostFiles `protobuf:"bytes,1100,opt,name=lost_files,json=lostFiles,proto3" json:"lost_files,omitempty"`
+	// With drop: as in DeleteRowsRequest.
+	LaterRowsToo  bool `protobuf:"varint,1101,opt,name=later_rows_too,json=laterRowsToo,proto3" json:"later_rows_too,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1773,6 +1775,13 @@ func (x *AlterTableRequest) GetLostFiles() *LostFiles {
 		return x.LostFiles
 	}
 	return nil
+}
+
+func (x *AlterTableRequest) GetLaterRowsToo() bool {
+	if x != nil {
+		return x.LaterRowsToo
+	}
+	return false
 }
 
 // Takes one live file, and so its rows, out of a table.
@@ -3105,7 +3114,7 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"dropped_id\x18\x02 \x01(\x04H\x00R\tdroppedId\x88\x01\x01\x12\x1f\n" +
 	"\vimport_name\x18\x03 \x01(\tR\n" +
 	"importNameB\r\n" +
-	"\v_dropped_id\"\xf2\a\n" +
+	"\v_dropped_id\"\x99\b\n" +
 	"\x11AlterTableRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12'\n" +
 	"\x06policy\x18\x02 \x01(\v2\x0f.tamp.v1.PolicyR\x06policy\x12*\n" +
@@ -3131,7 +3140,8 @@ const file_proto_tamp_v1_tamp_proto_rawDesc = "" +
 	"\rsafe_defaults\x18\xd0\x05 \x01(\bR\fsafeDefaults\x12\x1a\n" +
 	"\x05packs\x18\x84\a \x01(\bH\x04R\x05packs\x88\x01\x01\x122\n" +
 	"\n" +
-	"lost_files\x18\xcc\b \x01(\v2\x12.tamp.v1.LostFilesR\tlostFilesB\x11\n" +
+	"lost_files\x18\xcc\b \x01(\v2\x12.tamp.v1.LostFilesR\tlostFiles\x12%\n" +
+	"\x0elater_rows_too\x18\xcd\b \x01(\bR\flaterRowsTooB\x11\n" +
 	"\x0f_merging_pausedB\x12\n" +
 	"\x10_deleting_pausedB\x12\n" +
 	"\x10_checked_versionB\v\n" +
