@@ -56,6 +56,11 @@ func (b *largeBucket) Stat(_ context.Context, path string) (int64, error) {
 	return 100, nil
 }
 
+func (b *largeBucket) Verify(ctx context.Context, path string, _ int64, _ uint32) error {
+	_, err := b.Stat(ctx, path)
+	return err
+}
+
 func (b *largeBucket) List(_ context.Context, prefix, after string) (page []s3store.Entry, _ error) {
 	b.count()
 	for i := b.search(max(prefix, after+"\x00")); i < b.len() && len(page) < s3store.PageSize; i++ {

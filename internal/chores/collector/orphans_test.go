@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"errors"
 	"log/slog"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/core/view/collect"
+	"github.com/quarrystone/tamp/internal/proof/known"
 )
 
 // Each sweep rested ten times as long as a listing that met an overloaded store, and orphans stayed long after the load.
@@ -59,5 +61,41 @@ func TestOnlyAFileThatIsStillLiveIsCalledMissing(t *testing.T) {
 		if c.isWhole(w.Context(), w.bucket, NewSeen(""), imageNow()) || !strings.Contains(log.String(), output) {
 			w.Errorf("the table passes for whole, or no warning names its lost file: %s", &log)
 		}
+	})
+}
+
+func TestAReplayOfADamagedFileStaysThoughNobodyKnowsOfTheDamage(t *testing.T) {
+	inWorld(t, func(w *world) {
+		original, l := w.ingest("t", 1)[0], w.beginIngest("t")
+		replay, other := w.put(l.prefix+"0"), w.put(l.prefix+"of-another-size")
+		w.with(func() { w.damaged, w.objects[other] = original, 101 })
+		w.release(l)
+		time.Sleep(5 * time.Minute)
+		w.wantObjects(original, replay)
+		w.with(func() { w.damaged = "" })
+		time.Sleep(time.Hour)
+		w.wantObjects(original)
+	})
+}
+
+// The damaged file is a merge's output, so no upload has its size.
+func TestKnownBugAReplayOfMergedRowsIsSweptWhileNobodyKnowsOfTheirDamage(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.ingest("t", 2)
+		output := w.merge("t")
+		time.Sleep(2 * deleteDelay)
+		w.wantObjects(output)
+		l := w.beginIngest("t")
+		replay := w.put(l.prefix + "0")
+		w.with(func() { w.damaged, w.objects[replay] = output, 50 })
+		w.release(l)
+		time.Sleep(5 * time.Minute)
+		var wrong error
+		w.with(func() {
+			if w.objects[replay] == 0 {
+				wrong = errors.New("the only sound copy of the rows is gone")
+			}
+		})
+		known.Bug(w.T, wrong)
 	})
 }

@@ -27,7 +27,6 @@ func TestACloneAndAnExportOfABackupNameTheDeletionsSince(t *testing.T) {
 }
 
 func TestARepeatedDeletionAsksBeforeItTakesReplayedRows(t *testing.T) {
-	t.Parallel()
 	r := start(t, oneNode)
 	r.add(r.createTable("t"), "u1", "old")
 	backup := r.tamp("backup", "create")
