@@ -9,3 +9,5 @@
 **Tests.** `TestAListingThatHidesVeryManyFilesIsNotBelieved`.
 
 **Cost.** 100 requests, and one or two more passes over the files, if a listing lacks many.
+
+**A later fix.** The sample can miss a few files among many that are really gone. That loses rows only where a move or a takeover leaves them behind in the old store, so that one look now asks for every unlisted file (`TestAThoroughRollCallFindsTheFewHiddenFilesAmongManyLostOnes`). It costs a request for each file that both stores lack.

@@ -40,6 +40,8 @@ type rollCall struct {
 	crowds map[string]*crowd
 	// The keys may not list some folder, so no more are tried.
 	denied bool
+	// No sample will do, however many files the listings lack.
+	thorough bool
 }
 
 type crowd struct {
@@ -52,7 +54,17 @@ type crowd struct {
 // RollCall looks for any number of files. Those that the store lacks, or has at another size, are unticked in the result.
 // It may read files twice.
 func RollCall(ctx context.Context, env chores.Env, store Lister, files iter.Seq2[string, uint64]) (*fileset.Set, error) {
-	r := &rollCall{env: env, store: store, files: &fileset.Set{}, crowds: map[string]*crowd{}}
+	return (&rollCall{env: env, store: store}).run(ctx, files)
+}
+
+// ThoroughRollCall is RollCall for a store that is about to be left, with whatever it is thought to lack. It takes no sample
+// of the files that the listings do not show, and may so take hours.
+func ThoroughRollCall(ctx context.Context, env chores.Env, store Lister, files iter.Seq2[string, uint64]) (*fileset.Set, error) {
+	return (&rollCall{env: env, store: store, thorough: true}).run(ctx, files)
+}
+
+func (r *rollCall) run(ctx context.Context, files iter.Seq2[string, uint64]) (*fileset.Set, error) {
+	r.files, r.crowds = &fileset.Set{}, map[string]*crowd{}
 	batch := map[string]uint64{}
 	for file, bytes := range files {
 		if r.joinsCrowd(file, bytes) {
@@ -93,7 +105,7 @@ func (r *rollCall) confirmCrowds(ctx context.Context, files iter.Seq2[string, ui
 	}
 	if count := eachUnlisted(func(int, string, string) {}); count == 0 {
 		return nil
-	} else if count > maxUnlisted {
+	} else if count > maxUnlisted && !r.thorough {
 		var sample []string
 		eachUnlisted(func(number int, _, file string) {
 			if number%(count/unlistedSample) == 0 {

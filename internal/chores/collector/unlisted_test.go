@@ -60,3 +60,14 @@ func TestAListingThatHidesVeryManyFilesIsNotBelieved(t *testing.T) {
 		t.Errorf("it lacks %d files, not 1: %v", len(got), err)
 	}
 }
+
+func TestAThoroughRollCallFindsTheFewHiddenFilesAmongManyLostOnes(t *testing.T) {
+	l := newLargeTable(2*rollCallBatch, 0)
+	for i := range 2 * maxUnlisted {
+		l.lose(1000 + i)
+	}
+	found, err := ThoroughRollCall(t.Context(), chores.Machine{}, hiding{l.store, l.store.path(50_000)}, l.catalog.Reader().LiveSizes)
+	if got := maps.Collect(found.Unticked(l.catalog.Reader().LiveSizes)); err != nil || len(got) != 2*maxUnlisted {
+		t.Errorf("it lacks %d files, not %d: %v", len(got), 2*maxUnlisted, err)
+	}
+}

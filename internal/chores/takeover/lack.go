@@ -118,7 +118,7 @@ func (o Operator) lookInStoreLeft(ctx context.Context, check *tampv1.StoreCheck,
 		check.PresentStoreSilent = true
 		return hasNone, ctx.Err()
 	}
-	roll, err := collector.RollCall(ctx, o.Env, old.store, missing)
+	roll, err := collector.ThoroughRollCall(ctx, o.Env, old.store, missing)
 	if err != nil {
 		return nil, old.cannotRead(err)
 	}
