@@ -1,6 +1,7 @@
 package tableops_test
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -12,6 +13,7 @@ import (
 	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/packer"
 	"github.com/quarrystone/tamp/internal/packname"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/tableops"
@@ -74,13 +76,13 @@ func TestARebuildRepeatsTwoDeletionsOfOneJobEachOnItsOwnInputs(t *testing.T) {
 	requireRows(t, table, "a=new", "z=old")
 }
 
-// The catalog has no checksum of these imports, since the store has.
-func TestConsentTakesNoMismatchThatOnlyDamageCanExplain(t *testing.T) {
+// loseMergeOfDamagedImport merges so many imported files, of which the catalog has no checksums, since the store has.
+// It then loses the output, and gives the second import another value.
+func loseMergeOfDamagedImport(t *testing.T, imports int64) (table string, files []*tampv1.File) {
 	table, c := newName(), startCluster().Client
 	must(c.CreateTable(t.Context(), &tampv1.TableSpec{Name: table, Format: "parquet", MergeRule: appendOnly, FormatOptions: `{"sort_by":["k"]}`}))
 	must(c.AlterTable(t.Context(), &tampv1.AlterTableRequest{Table: table, MergingPaused: new(true), DeletingPaused: new(true)}))
-	var files []*tampv1.File
-	for k := range int64(2) {
+	for k := range imports {
 		overwrite(t, fmt.Sprintf("old-%s/%d.parquet", table, k), must(os.ReadFile(localFile(t, reading[int64]{k, "acme", 1}))))
 	}
 	must(startCluster().Import(t.Context(), tableops.ImportOptions{Folder: &tableops.Folder{Table: table, Prefix: "old-" + table + "/"}}))
@@ -89,7 +91,23 @@ func TestConsentTakesNoMismatchThatOnlyDamageCanExplain(t *testing.T) {
 	}
 	lose(rewriteAll(t, table)[0])
 	overwrite(t, files[1].Path, must(os.ReadFile(localFile(t, reading[int64]{1, "acme", 666}))))
+	return table, files
+}
+
+func TestConsentTakesNoMismatchThatOnlyDamageCanExplain(t *testing.T) {
+	table, _ := loseMergeOfDamagedImport(t, 2)
 	wantRefusal(t, acceptLoss(t, table), "one must be damaged")
+}
+
+// The loss of the third import explains the mismatch.
+func TestKnownBugConsentTakesADamagedImportBesideALostOne(t *testing.T) {
+	table, files := loseMergeOfDamagedImport(t, 3)
+	lose(files[2])
+	var wrong error
+	if got := acceptLoss(t, table)[0]; got.New.GetRows() == 2 {
+		wrong = errors.New("the table has a value that was never written")
+	}
+	known.Bug(t, wrong)
 }
 
 // sender returns a function that commits the same row as a producer's first sequence each time.

@@ -39,7 +39,7 @@ func (m *remnant) resolveDoubts(ctx context.Context) (err error) {
 // checkRemovedSiblings is for the rows of a sibling that an operator has removed, or whose heir was. No file has those any more,
 // so they look just like the lost file's own.
 func (m *remnant) checkRemovedSiblings() {
-	if !m.UndoDeletions && slices.ContainsFunc(m.doubts, func(d doubt) bool { return d.merge.RowsMayBeRemoved && !d.onlyAtEnds }) {
+	if !m.UndoDeletions && slices.ContainsFunc(m.doubts, func(d doubt) bool { return d.merge.RowsMayBeRemoved }) {
 		m.refuse(`it may have rows of a file that "tamp table remove-file" has removed. To go ahead although those may come back, add --undo-deletions`)
 	}
 }

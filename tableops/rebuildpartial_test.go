@@ -189,3 +189,22 @@ func TestConsentBringsBackNoRowOfASiblingThatWasRemoved(t *testing.T) {
 		t.Errorf("with leave to bring rows back, the rebuild reports %+v", got)
 	}
 }
+
+// All the rows have one key, so the lost file's range of keys does not tell its rows from its sibling's.
+func TestConsentBringsBackNoRowOfAKeyThatARemovedSiblingShared(t *testing.T) {
+	table, random := newMergedTable(t, appendOnly, 5000), rand.New(rand.NewPCG(1, 0))
+	var inputs []*tampv1.File
+	for range 2 {
+		var rows []string
+		for range 20 {
+			rows = append(rows, "k="+noise(random, 400))
+		}
+		inputs = append(inputs, write(t, table, rows...))
+	}
+	outputs := rewriteAll(t, table)
+	must(startCluster().RemoveFile(t.Context(), tableops.RemoveOptions{Table: table, Path: outputs[0].Path, Force: true}))
+	for _, file := range []*tampv1.File{outputs[0], outputs[1], inputs[1]} {
+		lose(file)
+	}
+	wantRefusal(t, acceptLoss(t, table), "remove-file")
+}

@@ -6,6 +6,6 @@
 
 **Fix.** From level 6 a table notes the latest token among its removed files. If a sibling is unaccounted for and its merge is not newer than that, the rebuild refuses unless it has `--undo-deletions`. It cannot cut the sibling's rows out, since the catalog keeps no key of a file that has left.
 
-**Tests.** `TestConsentBringsBackNoRowOfASiblingThatWasRemoved`.
+**Tests.** `TestConsentBringsBackNoRowOfASiblingThatWasRemoved` and `TestConsentBringsBackNoRowOfAKeyThatARemovedSiblingShared`.
 
-**Cost.** The number is for the whole table, so a removal in another cell also makes it ask. If the removed file shared the lost file's first or last key, that key's surviving rows are still all kept, as they are when one lost file leaves its rows to another.
+**Cost.** The number is for the whole table, so a removal in another cell also makes it ask. At first it did not ask about the lost file's own merge, whose other rows the range of keys cuts off. A test with one hot key showed that to be wrong.

@@ -1,11 +1,13 @@
 package catalog
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/quarrystone/tamp/internal/core/rules"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -74,4 +76,18 @@ func TestTheRepeatOfALostRemovalNeedsConsentOnceAWriterHasGoneOn(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The drop never reached the store, and the disks are gone, so the restored shard knows nothing of it.
+func TestKnownBugTheRepeatOfADropThatARestoreNeverSawTakesLaterRows(t *testing.T) {
+	lost := newBackedUp()
+	lost.do(lost.beginIngest(1))
+	restored := &backedUp{Catalog: reloaded(t, lost.Catalog)}
+	lost.remove("", 0, false)
+	restored.do(restored.beginIngest(1))
+	var wrong error
+	if restored.remove("", 0, false) == "" && restored.Reader().Table("t").Info().Rows == 0 {
+		wrong = errors.New("the repeat has taken a row that was written after the drop")
+	}
+	known.Bug(t, wrong)
 }

@@ -30,7 +30,7 @@ func TestARepeatedDeletionAsksBeforeItTakesReplayedRows(t *testing.T) {
 	r := start(t, oneNode)
 	r.add(r.createTable("t"), "u1", "old")
 	backup := r.tamp("backup", "create")
-	r.deleteKey("t", "u1")
+	r.tamp("table", "delete-rows", "t", "--key", "u1", "--yes")
 	r.tamp("table", "drop-windows", "t", "--window", "0", "--yes")
 	r.goBackTo(backup)
 	r.add("t", "u1", "new")
