@@ -71,6 +71,10 @@ func (s *Store) HedgeWrite(ctx context.Context, path string, size int64, send fu
 		return send(ctx)
 	}
 	budget, times := &s.hedges.budget, &s.hedges.writes
+	if s.traits.isVersity.Load() {
+		// A worker that starts in a burst sees no quick answer. But a copy would wait for the same disk as the first write.
+		budget.NoteClose()
+	}
 	if size > maxSmallWriteBytes {
 		budget, times = &s.hedges.largeBudget, &s.hedges.largeWrites[bits.Len64(uint64(size-1)/maxSmallWriteBytes)-1]
 	}

@@ -114,11 +114,16 @@ func TestALateUploadOfSeveralMegabytesIsSentAgain(t *testing.T) {
 
 // A close store's writes wait for its disk, and in a burst all its answers queue. Neither makes it a distant one.
 func TestABusyStoreThatIsCloseGetsACopyOnlyOfAStalledUpload(t *testing.T) {
+	t.Run("known by a quick read", func(t *testing.T) { uploadToABusyStore(t, "MinIO", time.Millisecond) })
+	t.Run("known by its name", func(t *testing.T) { uploadToABusyStore(t, "VERSITYGW", 20*time.Millisecond) })
+}
+
+func uploadToABusyStore(t *testing.T, server string, read time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		const calls, stalled = 500, 300
 		var writes atomic.Int32
 		s := openInProcess(t, func(w http.ResponseWriter, r *http.Request) {
-			wait := time.Millisecond
+			wait := read
 			if r.Method == http.MethodPut {
 				switch number := writes.Add(1); {
 				case number == stalled:
@@ -131,6 +136,7 @@ func TestABusyStoreThatIsCloseGetsACopyOnlyOfAStalledUpload(t *testing.T) {
 			}
 			sleep(r.Context(), wait)
 			w.Header().Set("ETag", `"x"`)
+			w.Header().Set("Server", server)
 			w.Header().Set("Content-Length", "0")
 		})
 		if _, err := s.Stat(t.Context(), "t/input"); err != nil {

@@ -45,12 +45,17 @@ type serverTraits struct {
 	tookGaps, refusedGaps atomic.Bool
 	// listsTrees is set if the server is known to list nested folders in full: see walk.go.
 	listsTrees atomic.Bool
+	// isVersity is set for the gateway of "tamp store".
+	isVersity atomic.Bool
 }
 
 func (t *serverTraits) learnFrom(answer *http.Response) {
 	server := answer.Header["Server"]
 	if is := len(server) > 0 && server[0] == "AmazonS3"; is != t.isAmazon.Load() {
 		t.isAmazon.Store(is)
+	}
+	if is := len(server) > 0 && server[0] == "VERSITYGW"; is != t.isVersity.Load() {
+		t.isVersity.Store(is)
 	}
 	if lists := len(server) > 0 && slices.Contains([]string{"AmazonS3", "MinIO", "VERSITYGW"}, server[0]); lists != t.listsTrees.Load() {
 		t.listsTrees.Store(lists)

@@ -34,6 +34,9 @@ type Budget struct {
 	closeUntil atomic.Int64
 }
 
+// NoteClose says that the server is close, however long its answers take at present.
+func (b *Budget) NoteClose() { b.closeUntil.Store(time.Now().Add(closeFor).UnixNano()) }
+
 func (b *Budget) earn() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -95,7 +98,7 @@ func Do[T any](ctx context.Context, budget *Budget, times *Times, send func(cont
 	}
 	if took := time.Since(began); err == nil {
 		if times.add(took); took < closeTime {
-			budget.closeUntil.Store(began.Add(closeFor).UnixNano())
+			budget.NoteClose()
 		}
 	}
 	return answer, err

@@ -333,6 +333,9 @@ func (f *burstRun) awaitCollector(ctx context.Context) error {
 // awaitExactStore gives the sweeps time for the outputs of attempts that did not commit.
 func (f *burstRun) awaitExactStore(ctx context.Context) error {
 	err := f.checkStore(ctx)
+	if errors.Is(err, errStray) {
+		f.sayf("waiting for a sweep, since %v", err)
+	}
 	for errors.Is(err, errStray) && f.tally.quietFor() < orphanWait && sleep(ctx, time.Second) {
 		err = f.checkStore(ctx)
 	}
