@@ -58,7 +58,7 @@ One thing was seen and not changed: the store writes an answer of over 4 KiB in 
 - **A full disk ends only the segment.** The partial frame can never pass for a whole one, and nothing is written in its place.
 - **A census lists the segments.** The first version had none, and after an interrupted copy of its folder it started without a word, with 577 of 2,103 objects gone and deleted ones back.
 - **Whatever versitygw changes or copies becomes a file first.** Conditions, tags, copies and uploads in parts then need no second implementation. Reads and listings do have one, since they must work on a full disk. A test compares their answers with versitygw's.
-- **Empty objects stay files.** Stamps are empty, so a folder whose visible files were removed or rolled back loses its stamps too, and Tamp notices.
+- **Empty objects stay files.** Stamps are empty, so a folder whose visible files were removed or rolled back loses its stamps too, and Tamp notices. The exception is [a disk with no free block](bugs/a-disk-with-no-free-block-took-no-claim.md).
 - **Earlier releases must not open the folder,** since they would serve it without its small objects. They stop at any file that is named like a journal and is not one, so such a file says what to do.
 
 ## Tests

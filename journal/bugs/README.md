@@ -869,3 +869,5 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 - [Each small upload from Python waited 40 ms](each-small-python-upload-waited-40-ms.md)
 - [Python opened a wide imported file slowly](python-opened-a-wide-imported-file-slowly.md)
 - [A busy store passed for a distant one](a-busy-store-passed-for-a-distant-one.md)
+- [A disk with no free block took no claim](a-disk-with-no-free-block-took-no-claim.md)
+- [Restarts gave the store's reserve away](restarts-gave-the-stores-reserve-away.md)

@@ -218,8 +218,12 @@ func parseRange(text string) (first, last int64, ok bool) {
 
 func (f *front) put(ctx *fasthttp.RequestCtx, r plainRequest) error {
 	body := ctx.RequestBodyStream()
-	if f.small == nil || r.size <= 0 || r.size > maxFrontWrite || body == nil || r.contentType != usualType || r.crc == "" {
+	if f.small == nil || r.size < 0 || r.size > maxFrontWrite || r.size > 0 && body == nil || r.contentType != usualType || r.crc == "" {
 		return errUnusual
+	}
+	if r.size == 0 {
+		f.putEmpty(ctx, r)
+		return nil
 	}
 	defer f.writes.Add(-1)
 	if f.writes.Add(1) > maxRequests {
@@ -237,6 +241,18 @@ func (f *front) put(ctx *fasthttp.RequestCtx, r plainRequest) error {
 		ctx.Request.SetBodyStream(bytes.NewReader(bytes.Clone(*buffer)), r.size)
 	}
 	return err
+}
+
+// putEmpty keeps an empty object as a file if it can. Such objects mark a store as a cluster's own, and so must go when
+// someone clears the visible files. But a file needs a free block, and a new leader can free none until it has written one.
+func (f *front) putEmpty(ctx *fasthttp.RequestCtx, r plainRequest) {
+	f.gateway(ctx)
+	// versitygw reports a full disk in all these ways. The first says that the object is a folder, which the front checks again.
+	mayBeFull := []int{http.StatusConflict, http.StatusInternalServerError, http.StatusInsufficientStorage}
+	if slices.Contains(mayBeFull, ctx.Response.StatusCode()) && f.store(&ctx.Response.Header, r, nil) == nil {
+		ctx.SetStatusCode(http.StatusOK)
+		ctx.ResetBody()
+	}
 }
 
 func (f *front) store(response *fasthttp.ResponseHeader, r plainRequest, data []byte) error {

@@ -1,7 +1,9 @@
 package smalldb
 
 import (
+	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"runtime"
 	"strings"
@@ -169,4 +171,48 @@ func TestOnAFullDiskADeleteMakesRoomForAsManyBytes(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestRestartsOnAFullDiskDoNotGiveTheReserveAway(t *testing.T) {
+	d, limited, keys := filled(t, 1500)
+	limited.greedy = true
+	var pieces int64
+	// These deletes are too few for any segment to be emptied, which would use the reserve even with no restart.
+	for restarts := range 40 {
+		check(t, errors.Join(d.Remove(keys[restarts*len(keys)/40]), d.reclaim(t.Context(), time.Now())))
+		if restarts == 0 {
+			pieces = d.reserve.pieces.Load()
+		} else if left := d.reserve.pieces.Load(); left < pieces {
+			t.Fatalf("after %d restarts, %d of %d pieces are left", restarts, left, pieces)
+		}
+		check(t, d.Close())
+		d = open(t, "/", d.Options)
+	}
+	if left := len(contents(t, d)); left != len(keys)-40 {
+		t.Errorf("%d of %d objects are left after 40 deletes", left, len(keys))
+	}
+	check(t, d.Close())
+}
+
+// A tombstone names a place, so an empty object must not share its place with the object after it.
+func TestEmptyObjectsAreDeletedAndMovedOneByOne(t *testing.T) {
+	o, want := Options{fs: vfs.NewMem()}, map[string]string{}
+	d := open(t, "/", o)
+	var together []change
+	for i, text := range []string{"", "", "a", "", "b", "c", "", "d", "", ""} {
+		together = append(together, change{kind: put, key: fmt.Sprint(i), header: Describe([]byte(text)), data: []byte(text)})
+		want[fmt.Sprint(i)] = text
+	}
+	check(t, d.submit(together...))
+	for i, key := range []string{"1", "4", "9", "7", "0"} {
+		check(t, d.Remove(key))
+		if delete(want, key); i%2 == 1 {
+			check(t, d.reclaim(t.Context(), muchLater))
+		}
+		check(t, d.Close())
+		if d = open(t, "/", o); !maps.Equal(contents(t, d), want) {
+			t.Fatalf("after the delete of %s, it has %q, and not %q", key, contents(t, d), want)
+		}
+	}
+	check(t, d.Close())
 }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -33,10 +34,39 @@ func Open(dir string, o Options) (*DB, error) {
 	if !d.ReadOnly {
 		d.reserve = openReserve(o.fs, filepath.Join(dir, "reserve"), o.Logger)
 		d.earned.Store(firstEarnings)
-		d.HasRoom()
+		if !d.HasRoom() {
+			d.resumeLastSegment()
+		}
 		d.startWriter()
 	}
 	return d, nil
+}
+
+// resumeLastSegment goes on writing to a segment that came from the reserve. On a full disk each start would otherwise
+// take another piece, and the unused room of the last would go to whichever program fills the disk.
+// If the segment ends in part of a frame, or has no room set aside, it stays sealed.
+func (d *DB) resumeLastSegment() {
+	s := d.segments[d.lastNumber]
+	if s == nil || s.size >= pieceBytes || runtime.GOOS != "linux" {
+		return
+	}
+	heads, _, err := d.headsOf(s)
+	tables := slices.Concat(heads...)
+	if _, whole := parseTables(tables, s.marker, s.size); err != nil || !whole {
+		return
+	}
+	f, err := d.fs.OpenReadWrite(d.pathOf(s, segmentSuffix), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return
+	}
+	// After the sync, no power cut can bring back a part of a frame that was cut off.
+	if f.Preallocate(0, pieceBytes) != nil || d.sync(f) != nil {
+		_ = f.Close()
+		return
+	}
+	_ = s.file.Close()
+	s.file, s.sealed, s.wasPiece = f, false, true
+	d.active, d.tables = s, tables
 }
 
 // Copy copies the segments of a database that is not changing to a new folder. It syncs nothing.

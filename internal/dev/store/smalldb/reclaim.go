@@ -171,7 +171,7 @@ func (d *DB) copyNeeded(s *segment) error {
 		n := 0
 		for bytes := int64(0); n < len(changes) && bytes < maxFrameBytes/2; n++ {
 			c := &changes[n]
-			if bytes += roomOf(c.key, c.header); c.kind == move {
+			if bytes += roomOf(c.key, c.header); c.kind == move && c.header.Size > 0 {
 				c.data = make([]byte, c.header.Size)
 				if _, err := s.file.ReadAt(c.data, int64(c.from.offset)); err != nil {
 					return err

@@ -46,7 +46,7 @@ func Describe(data []byte) Header {
 // Modified is when the object was written.
 func (h Header) Modified() time.Time { return time.Unix(0, h.UnixNano) }
 
-// A place is where an object's bytes start. No two records have the same, since no object is empty.
+// A place is where an object's bytes start. No two records have the same, since an empty object is the last of its frame.
 type place struct{ segment, offset uint32 }
 
 type entry struct {
@@ -128,10 +128,10 @@ func (d *DB) IsCrowded() bool {
 	return d.index.Len() >= maxObjects || len(d.segments) >= maxSegments
 }
 
-// Put stores an object, which must not be empty, and returns once it is on disk.
+// Put stores an object, and returns once it is on disk.
 func (d *DB) Put(key string, h Header, data []byte) error {
-	if len(data) == 0 || len(data) != int(h.Size) || len(data) > maxFrameBytes || len(key) > maxKeyBytes {
-		return errors.New("the object is empty, too large, or not the one that its header describes")
+	if len(data) != int(h.Size) || len(data) > maxFrameBytes || len(key) > maxKeyBytes {
+		return errors.New("the object is too large, or not the one that its header describes")
 	}
 	return d.submit(change{kind: put, key: key, header: h, data: data})
 }

@@ -89,11 +89,12 @@ func (h *history) change(d *DB, text string, keys ...string) (err error) {
 // Each life starts from what a power cut left of the last. That comes at a random call to the file system, those of the start
 // included, and keeps a random share of what was not synced. In every third life the disk fills too.
 func TestPowerCutsLoseNothingAndBringNothingBack(t *testing.T) {
-	t.Run("with no reserve", func(t *testing.T) { cutPower(t, func(int) int64 { return 0 }) })
-	t.Run("with some of the reserve", func(t *testing.T) { cutPower(t, func(life int) int64 { return int64(life / 3 % 5) }) })
+	t.Run("with no reserve", func(t *testing.T) { cutPower(t, func(int) int64 { return 0 }, false) })
+	t.Run("with some of the reserve", func(t *testing.T) { cutPower(t, func(life int) int64 { return int64(life / 3 % 5) }, false) })
+	t.Run("with starts on a full disk", func(t *testing.T) { cutPower(t, func(int) int64 { return 1 }, true) })
 }
 
-func cutPower(t *testing.T, piecesOnAFullDisk func(life int) int64) {
+func cutPower(t *testing.T, piecesOnAFullDisk func(life int) int64, startsFull bool) {
 	const writers, keysEach = 4, 12
 	random, memory := rand.New(rand.NewPCG(1, 1)), vfs.NewCrashableMem()
 	h := &history{allowed: map[string][]string{}}
@@ -115,6 +116,12 @@ func cutPower(t *testing.T, piecesOnAFullDisk func(life int) int64) {
 			}
 			return nil
 		})), 1<<40)
+		if names, _ := memory.List("/"); startsFull && life%3 == 1 {
+			for _, name := range names {
+				limited.take("/"+name, pieceBytes) // So the last segment is resumed.
+			}
+			limited.take("filler", 1<<40)
+		}
 		d := open(t, "/", Options{fs: limited, segmentBytes: 20_000, HasCensus: life > 10})
 		found := contents(t, d)
 		for key, texts := range h.allowed {

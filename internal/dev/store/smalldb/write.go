@@ -187,6 +187,9 @@ func (d *DB) startFrame(changes []change) (n int, effective []*change, dataBytes
 			d.frame, dataBytes = appendRecord(d.frame, c.key, c.header), dataBytes+int64(len(c.data))
 		}
 		d.touched[c.key], effective = true, append(effective, c)
+		if c.kind != remove && len(c.data) == 0 {
+			return n + 1, effective, dataBytes // The next object would have the same place.
+		}
 	}
 	return n, effective, dataBytes
 }
