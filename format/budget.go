@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quarrystone/tamp/format/internal/merging"
+	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/worker"
 )
 
@@ -13,6 +15,31 @@ type Budgeted interface {
 	// Hold comes before a reader takes buffers of over a mebibyte, with their size in all. It may wait for other jobs.
 	// It fails if the worker has too little, and the reader then returns its error.
 	Hold(bytes int64) error
+}
+
+// A Hungry is a Codec whose writers may take more than a mebibyte.
+type Hungry interface {
+	Codec
+	// WriterBytes returns the memory that a writer cannot do without, and about what it may take for a file of some size,
+	// with keys of some length. A job whose estimate is more than its worker has runs alone.
+	WriterBytes(fileBytes int64, keyBytes int) (least, most int64)
+}
+
+// An output keeps up to a mebibyte in its scratch whatever the budget, and its writer's buffers about as much again.
+const plainWriterBytes = 2 << 20
+
+// writingBytes is WriterBytes for a job's outputs, in any format.
+func (s *source) writingBytes(runs []*tampv1.Run) (least, most int64) {
+	fileBytes, keyBytes := int64(min(uint64(merging.BytesOf(runs)), s.ledger.TargetBytes, 1<<40)), 0
+	for _, run := range runs {
+		for _, file := range run.Files {
+			keyBytes = max(keyBytes, len(file.MinKey), len(file.MaxKey))
+		}
+	}
+	if hungry, ok := s.codec.(Hungry); ok {
+		least, most = hungry.WriterBytes(fileBytes, keyBytes)
+	}
+	return least, most + min(2*fileBytes, plainWriterBytes)
 }
 
 const modestBytes = 4 << 20
@@ -28,8 +55,10 @@ type budget struct {
 	mu sync.Mutex
 	// base and large are for all the runs. The writer needs twice the largest of them, for a block and its compressed form.
 	base, large, largest int64
-	hasTurn              bool
-	release              func()
+	// estimated is reserved beside those, as far as the worker has that much.
+	estimated int64
+	hasTurn   bool
+	release   func()
 }
 
 func (b *budget) grow(more, ofOneRun int64) (err error) {
@@ -47,7 +76,8 @@ func (b *budget) grow(more, ofOneRun int64) (err error) {
 			return b.ctx.Err()
 		}
 	}
-	b.release, err = b.task.ReserveMemory(b.ctx, b.base+b.large+2*b.largest)
+	needed := b.base + b.large + 2*b.largest
+	b.release, err = b.task.ReserveMemory(b.ctx, max(needed, min(needed+b.estimated, b.task.MemoryLimit())))
 	return err
 }
 

@@ -67,6 +67,11 @@ func (r *merger) mergeFiles(ctx context.Context, task *worker.Task, codec FileMe
 	if spare := max(4, uint64(task.MemoryLimit())/16>>20); total>>20 > spare {
 		width = int(min(uint64(width), spare))
 	}
+	release, err := task.AwaitScratches(ctx, width, int64(total))
+	if err != nil {
+		return worker.Result{}, err
+	}
+	defer release()
 	scratches := make([]*worker.Scratch, width)
 	for i := range scratches {
 		scratches[i] = task.NewScratch()

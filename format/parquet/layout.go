@@ -18,6 +18,9 @@ const (
 	maxGroupBytes = 128 << 20
 	// A wide file's row groups are larger by this for each column, so that its footer stays a small part of it.
 	leastChunkBytes = 16 << 10
+	// About what a chunk takes in a file beside its values: its pages' headers, and its parts of the indexes and the footer.
+	describedChunkBytes = 200
+	leastThoroughLevel  = 6
 )
 
 // A layout says how large a pass's row groups are, and how hard they are compressed.
@@ -47,15 +50,30 @@ func (p *pass) layoutFor(settings *tampv1.Layout, targetBytes int64) layout {
 	if size := int64(min(settings.GetBlockBytes(), maxGroupBytes)); size > 0 {
 		l.groupBytes, l.leastCopied, l.mostCopied = size, size/2, 2*size
 	}
-	var total int64
-	for _, in := range inputs {
-		total += in.bytes
-	}
+	// A smaller row group would be mostly its own description.
+	l.raiseTo(2 * describedChunkBytes * int64(len(p.columns)))
+	l.raiseTo(p.leastGroupBytes)
+	total := p.inputBytes()
 	if l.groupBytes = min(l.groupBytes, maxGroupBytes); total > targetBytes {
 		l.groupBytes, l.mostCopied = min(l.groupBytes, targetBytes/groupsPerFile), min(l.mostCopied, targetBytes/2)
 	}
 	l.leastCopied = min(l.leastCopied, l.groupBytes/2)
 	return l
+}
+
+func (l *layout) raiseTo(groupBytes int64) {
+	if groupBytes > l.groupBytes {
+		l.groupBytes, l.leastCopied, l.mostCopied = groupBytes, groupBytes/2, max(l.mostCopied, 2*groupBytes)
+	}
+}
+
+func (p *pass) inputBytes() (total int64) {
+	for _, run := range p.runs {
+		for _, in := range run {
+			total += in.bytes
+		}
+	}
+	return total
 }
 
 func usesZstd(settings *tampv1.Layout) bool {
@@ -74,8 +92,8 @@ func (p *pass) compressAs(settings *tampv1.Layout) {
 	// Files follow each other, but for late rows, if a time leads the key.
 	meetsLateRows := len(p.keys) > 0 && (p.keys[0].leaf.kind.Logical == "TIMESTAMP" || p.keys[0].leaf.kind.Logical == "DATE")
 	for _, c := range p.columns {
-		c.plan.Sample = largest.sampleOf(c.leaf, p.out.task.MemoryLimit())
-		c.plan.MeetsLateRows = meetsLateRows
+		c.plan.Sample, c.plan.Spare = largest.sampleOf(c.leaf), &p.spare
+		c.plan.MeetsLateRows, c.plan.WantsSpeed = meetsLateRows, p.out.layout.level > 0 && p.out.layout.level < leastThoroughLevel
 		if c.plan.Level = int(p.out.layout.level); isSet {
 			c.plan.Codec = &codec
 		}
@@ -83,12 +101,12 @@ func (p *pass) compressAs(settings *tampv1.Layout) {
 }
 
 // sampleOf returns a leaf's largest chunk, or nil if that is too small a part of the file to be worth a higher level.
-func (in *input) sampleOf(leaf *node, memory int64) *column.Sample {
+func (in *input) sampleOf(leaf *node) *column.Sample {
 	const leastShare, leastFileBytes = 8, 64 << 10
 	if in.bytes < leastFileBytes {
 		return nil
 	}
-	a, sample := newAdapter(in.schema, leaf), &column.Sample{File: in.data, MostLevel: column.BestLevel - column.One(memory < 8*column.BestLevelBytes)}
+	a, sample := newAdapter(in.schema, leaf), &column.Sample{File: in.data}
 	var total int64
 	for group := 0; a.hasValues && group < len(in.groups); group++ {
 		chunk := in.chunk(group, a.source)

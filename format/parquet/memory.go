@@ -37,6 +37,8 @@ const (
 	listItemBytes = 100
 	// About what a chunk's part of a footer takes in memory.
 	chunkMetadataBytes = 700
+	// And what an output's chunk takes, with its indexes, its pieces and its copy in the footer.
+	writtenChunkBytes = 3000
 	// A dictionary of texts that are this long on average may grow to maxDictionaryRoom. It is held as it grows, and compressed.
 	longTextBytes     = 256
 	maxDictionaryRoom = 32 << 20
@@ -153,8 +155,51 @@ func (j *job) fitInMemory(p *pass) (release func(), err error) {
 	if j.task.Table.GetPolicy().GetLayout().GetCompressionLevel() >= column.BestLevel {
 		memory += column.BestLevelBytes
 	}
+	memory += j.planChunks(p, j.task.MemoryLimit()-memory)
 	memory += j.planWriters(p, j.task.MemoryLimit()-memory)
-	return j.reserve(memory + j.planLargeKeys(p, rows, j.task.MemoryLimit()-memory))
+	reserved, err := j.reserve(memory + j.planLargeKeys(p, rows, j.task.MemoryLimit()-memory))
+	if err != nil {
+		return nil, err
+	}
+	releases := []func(){reserved}
+	p.spare.Take = func(bytes int64) bool {
+		release := j.task.TryReserveMemory(bytes)
+		if release != nil {
+			releases = append(releases, release)
+		}
+		return release != nil
+	}
+	return func() {
+		for _, release := range releases {
+			release()
+		}
+	}, nil
+}
+
+// planChunks returns the memory for the descriptions of the outputs' chunks, which a pass holds until their file has been uploaded.
+// If that would be over half of what is spare, it makes windows smaller, and then row groups larger.
+func (j *job) planChunks(p *pass, spare int64) (memory int64) {
+	total, target := p.inputBytes(), int64(math.MaxInt64)
+	if j.ledger != nil {
+		target = int64(min(j.ledger.TargetBytes, math.MaxInt64))
+	}
+	columns, groupBytes := int64(len(p.columns)), max(p.layoutFor(j.task.Table.GetPolicy().GetLayout(), target).groupBytes, 1)
+	groupMemory, overhead := columns*writtenChunkBytes, columns*describedChunkBytes
+	groups := 1 + total/max(groupBytes-overhead, groupBytes/2, 1)
+	// With several files, one is being uploaded while the next is open, and a window may go beyond that.
+	parts, fileGroups := int64(1), groups
+	if total > target {
+		parts, fileGroups = 3, 1+target/groupBytes
+		groups = min(groups, 2*fileGroups+2*windowBytes/groupBytes)
+	}
+	room := max(spare/2/groupMemory, 1)
+	if groups > room {
+		groups, p.mostWindowGroups = room, max(room/parts, 1)
+		if fileGroups > p.mostWindowGroups {
+			p.leastGroupBytes = min(total, target)/p.mostWindowGroups + overhead
+		}
+	}
+	return max(min(groups*groupMemory, spare), 0)
 }
 
 // planWriters gives each column a writer of its own, if they are few and have the usual dictionaries. It returns the memory for that.

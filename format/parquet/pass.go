@@ -61,6 +61,9 @@ type pass struct {
 	slice merging.Slice
 	// A row group ends at groupRows, and a window at windowRows.
 	groupRows, windowRows int
+	// Unless these are 0, memory allows no smaller row groups, and no more of them in a window.
+	leastGroupBytes, mostWindowGroups int64
+	spare                             column.Spare
 	// keepReaders is set if memory allows a reader for each column of each run, so that no page is decoded twice.
 	keepReaders bool
 	// keepWriters is set if it also allows a writer for each column.
@@ -295,6 +298,9 @@ func (p *pass) orderWindow() (groups []*rowGroup, _ error) {
 		}
 		groups, estimate = append(groups, group), estimate+group.estimate
 		p.bytesSinceNewKey = p.bytesSinceNewKey*uint64(column.One(group.splitsKey)) + uint64(group.estimate)
+		if int64(len(groups)) == p.mostWindowGroups {
+			break
+		}
 	}
 	return groups, nil
 }

@@ -3,6 +3,7 @@ package parquet_test
 import (
 	"context"
 	"io"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -71,4 +72,19 @@ func answerTo(t *testing.T, store worker.Store, grant *tampv1.Answer, merger wor
 	cluster.Expect("poll").Answer(grant)
 	frame, _ := cluster.Within(time.Minute)
 	return frame.Calls
+}
+
+// A quarter of this worker's 100 MiB is for what copies keep outside the budget.
+func TestManySlotsCopyFewInputsAtOnce(t *testing.T) {
+	store, budget, merger := &silentStore{}, worker.NewBudget(100<<20), format.Merger(parquet.Format)
+	file := &tampv1.File{Path: "f", Bytes: 1 << 20, Checksum: new(uint32)}
+	lease := &tampv1.Lease{Table: newTable("k").spec, Job: &tampv1.Job{Inputs: slices.Repeat([]*tampv1.Run{{Files: []*tampv1.File{file}}}, 4)}}
+	synctest.Test(t, func(t *testing.T) {
+		for range 50 {
+			go func() { _, _ = merger.Merge(t.Context(), budget.Within(worker.NewTask(lease, store, nil))) }()
+		}
+		if synctest.Wait(); store.waiting.Load() == 0 || store.waiting.Load() > 25 {
+			t.Errorf("they copy %d at once", store.waiting.Load())
+		}
+	})
 }

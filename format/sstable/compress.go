@@ -2,10 +2,11 @@ package sstable
 
 import (
 	"encoding/binary"
-	"sync"
 
 	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/quarrystone/tamp/format/internal/encoders"
 )
 
 // Merged rows may compress worse than their inputs did. For example, each input of a series-first table has the same few times for
@@ -52,30 +53,26 @@ func (w *writer) compress(plain []byte, method compression, harder bool) []byte 
 		}
 		w.compressed = encode(resized(w.compressed, s2.MaxEncodedLen(len(plain))), plain)
 	case zstdCompression:
-		level := zstd.SpeedDefault
-		if w.codec.zstdLevel != 0 {
-			// The library's last level would take up to 100 MB, outside a worker's budget.
-			level = min(zstd.EncoderLevelFromZstd(w.codec.zstdLevel), zstd.SpeedBestCompression)
-		} else if harder {
-			level = zstd.SpeedBetterCompression
-		}
-		encoder := zstdEncoderFor(level)
-		defer zstdEncoders[level].Put(encoder)
-		w.compressed = encoder.EncodeAll(plain, binary.AppendUvarint(w.compressed[:0], uint64(len(plain))))
+		w.compressed = w.codec.encoders(harder).Compress(binary.AppendUvarint(w.compressed[:0], uint64(len(plain))), plain)
 	default:
 		return plain
 	}
 	return w.compressed
 }
 
-// zstdEncoders are by level. An encoder's tables take megabytes, so there are only as many as are in use at once.
-var zstdEncoders [zstd.SpeedBestCompression + 1]sync.Pool
-
-func zstdEncoderFor(level zstd.EncoderLevel) *zstd.Encoder {
-	if encoder, ok := zstdEncoders[level].Get().(*zstd.Encoder); ok {
-		return encoder
+func (c *codec) encoders(harder bool) *encoders.Pool {
+	switch {
+	case c.zstdLevel != 0:
+		return zstdEncoders[c.zstdLevel]
+	case harder:
+		return zstdEncoders[zstd.SpeedBetterCompression]
 	}
-	// It fails only for bad options.
-	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithEncoderLevel(level), zstd.WithEncoderConcurrency(1), zstd.WithLowerEncoderMem(true))
-	return encoder
+	return zstdEncoders[zstd.SpeedDefault]
 }
+
+var zstdEncoders = func() (byLevel [zstd.SpeedBestCompression + 1]*encoders.Pool) {
+	for level := zstd.SpeedFastest; level <= zstd.SpeedBestCompression; level++ {
+		byLevel[level] = encoders.NewPool(level, maxPooledBytes)
+	}
+	return byLevel
+}()

@@ -19,7 +19,7 @@ func (w *writer) AddBlock(_ *format.Block, stored format.StoredBlock) (added boo
 		return false, nil
 	}
 	described := &from.current
-	if open := len(w.data.bytes); open > 0 && open < w.codec.blockBytes/leastBlockShare {
+	if open := len(w.data.bytes); open > 0 && open < w.codec.blockBytesFor(len(w.open.First))/leastBlockShare {
 		w.endAt = open + int(described.plainBytes) + 1
 		return false, nil
 	}
@@ -55,7 +55,7 @@ func (w *writer) AddBlock(_ *format.Block, stored format.StoredBlock) (added boo
 	w.tombstones += described.Tombstones
 	w.tombstoneKeyBytes += described.Tombstones * uint64(len(described.First))
 	// If the next block is decoded, that is most likely for a few late rows. They should not spill into a block of their own.
-	w.endAt = w.codec.blockBytes * 3 / 2
+	w.endAt = w.codec.blockBytesFor(len(described.Last)) * 3 / 2
 	return true, w.err
 }
 
@@ -65,11 +65,14 @@ func share(total, part, whole uint64) uint64 {
 
 // suits reports whether a block has about the size, and the compression, that this writer would give it.
 func (w *writer) suits(from *blockReader, stored []byte) bool {
-	plain, usual := from.current.plainBytes, uint64(w.codec.blockBytes)
+	plain, usual := from.current.plainBytes, uint64(w.codec.blockBytesFor(len(from.current.First)))
 	if plain < usual/leastBlockShare || plain-plain/from.current.Rows > 2*usual {
 		return false
 	}
 	w.method, _ = w.codec.inputs.forOutput()
+	if w.method == zstdCompression && w.codec.zstdLevel != 0 && from.table.zstdLevel != uint64(w.codec.zstdLevel) {
+		return false
+	}
 	indicator := block.CompressionIndicator(stored[len(stored)-block.TrailerLen])
 	triedInVain := indicator == block.NoCompressionIndicator && compressionOf(from.table.compression) == w.method
 	return indicator == w.method.indicator() || triedInVain

@@ -94,3 +94,49 @@ func TestAMergeOfSeriesDoesNotSwellItsFiles(t *testing.T) {
 		t.Errorf("%d bytes became %d", in, file.Bytes)
 	}
 }
+
+func tableWith(layout *tampv1.Layout) *tampv1.TableSpec {
+	return &tampv1.TableSpec{Format: sstable.Name, Policy: &tampv1.Policy{Layout: layout}}
+}
+
+func zstdAt(level uint32) *tampv1.Layout {
+	return &tampv1.Layout{Compression: tampv1.Compression_COMPRESSION_ZSTD, CompressionLevel: &level}
+}
+
+func TestBlocksOfAnotherLevelAreCompressedAgain(t *testing.T) {
+	store, random, rows := memstore.New(), rand.New(rand.NewPCG(1, 2)), make([]format.Row, 4000)
+	for i := range rows {
+		rows[i].Key = fmt.Appendf(nil, "%06d", i)
+		for range 20 {
+			rows[i].Value = fmt.Appendf(rows[i].Value, "%x ", random.IntN(random.IntN(500)+1)*7919)
+		}
+	}
+	best := written(t, store, tableWith(zstdAt(10)), rows...).Files[0].Bytes
+	fast := written(t, store, tableWith(zstdAt(1)), rows...)
+	if merged, _ := mergedAs(t, store, zstdAt(10), []*tampv1.Run{fast}); merged.Bytes != best || best >= fast.Files[0].Bytes {
+		t.Errorf("level 1 took %d bytes and level 10 %d, and a merge at level 10 takes %d", fast.Files[0].Bytes, best, merged.Bytes)
+	}
+}
+
+func TestAMergeReservesMemoryForItsEncoder(t *testing.T) {
+	store := memstore.New()
+	job := &tampv1.Job{Inputs: []*tampv1.Run{written(t, store, spec, format.Row{Key: []byte("k")})}}
+	for level, fits := range map[uint32]bool{3: true, 10: false} {
+		task := worker.NewBudget(32 << 20).Within(worker.NewTask(&tampv1.Lease{Table: tableWith(zstdAt(level)), Job: job}, store, nil))
+		if _, err := format.Merger(sstable.Format).Merge(t.Context(), task); fits != (err == nil) || err != nil && !strings.Contains(err.Error(), "the job needs") {
+			t.Errorf("level %d gave %v", level, err)
+		}
+	}
+}
+
+func TestLongKeysInSmallBlocksFillTheirFiles(t *testing.T) {
+	const target = 64 << 10
+	table, rows := tableWith(&tampv1.Layout{BlockBytes: new(uint64(1 << 10))}), make([]format.Row, 20_000)
+	table.Policy.TargetFileBytes = target
+	for i := range rows {
+		rows[i] = format.Row{Key: fmt.Appendf(nil, "%01000d", 173*i), Value: fmt.Append(nil, 173*i)}
+	}
+	if files := written(t, memstore.New(), table, rows...).Files; len(files) < 2 || files[0].Bytes < target/2 {
+		t.Errorf("the first of %d files has %d bytes", len(files), files[0].Bytes)
+	}
+}

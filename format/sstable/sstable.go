@@ -14,6 +14,7 @@ import (
 	"io"
 
 	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/klauspost/compress/zstd"
 
 	"github.com/quarrystone/tamp/format"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -31,7 +32,11 @@ func (sstables) Name() string { return Name }
 
 func (sstables) Codec(table *tampv1.TableSpec) (format.Codec, error) {
 	layout := table.GetPolicy().GetLayout()
-	c := &codec{appendOnly: table.GetMergeRule() == tampv1.MergeRule_MERGE_RULE_APPEND_ONLY, zstdLevel: int(layout.GetCompressionLevel())}
+	c := &codec{appendOnly: table.GetMergeRule() == tampv1.MergeRule_MERGE_RULE_APPEND_ONLY}
+	if level := layout.GetCompressionLevel(); level > 0 {
+		// The library has one more, which takes 100 MB and up to forty times as long.
+		c.zstdLevel = min(zstd.EncoderLevelFromZstd(int(level)), zstd.SpeedBestCompression)
+	}
 	c.inputs.fixed = compressionIn(layout)
 	blockBytes := min(cmp.Or(layout.GetBlockBytes(), dataBlockBytes), maxDataBlockBytes)
 	if target := table.GetPolicy().GetTargetFileBytes(); target > 0 {
@@ -45,8 +50,27 @@ type codec struct {
 	appendOnly bool
 	blockBytes int
 	// zstdLevel is 0 unless the table has chosen one.
-	zstdLevel int
+	zstdLevel zstd.EncoderLevel
 	inputs    choices
+}
+
+// blockBytesFor returns the size of a block whose first key has some length. The index has a whole key for each block, in memory
+// and in a file's estimated size, so long keys get larger blocks.
+func (c *codec) blockBytesFor(keyBytes int) int { return max(c.blockBytes, leastKeysPerBlock*keyBytes) }
+
+// WriterBytes implements [format.Hungry].
+func (c *codec) WriterBytes(fileBytes int64, keyBytes int) (least, most int64) {
+	// A block has an entry in the index, a description and a handle. They are in slices that grow, and are then compressed.
+	const usualCompression, entryBytes, copies = 4, 64, 3
+	most = copies * min(usualCompression*fileBytes/int64(c.blockBytesFor(keyBytes))*int64(keyBytes+entryBytes), fileBytes)
+	encoder := c.encoders(true).Bytes
+	switch method := c.inputs.fixed; {
+	case method == zstdCompression || method == unknownCompression && c.zstdLevel != 0:
+		return encoder, most + encoder
+	case method == unknownCompression && fileBytes > 2*int64(c.blockBytes):
+		return 0, most + encoder // The inputs may have Zstandard.
+	}
+	return 0, most
 }
 
 func (*codec) Extension() string { return ".sst" }

@@ -42,6 +42,8 @@ const (
 	twoLevelIndex  = 2
 	// filterBitsName is the property of an [outputFilter]: its bits for each entry.
 	filterBitsName = "tamp.filter.bits"
+	// zstdLevelName is the property of a file whose table had chosen a level: which of the library's four encoders that was.
+	zstdLevelName = "tamp.zstd.level"
 )
 
 // A table is an open file, with what its footer and its properties say of it.
@@ -65,6 +67,7 @@ type table struct {
 	// dataBytes is the size of the blocks of rows and of values, as stored.
 	dataBytes   uint64
 	filterBits  uint64
+	zstdLevel   uint64
 	compression string
 	merger      string
 	// hasTwoLevels says that the index names blocks of the index, and hasValueBlocks that some values are stored apart from their keys.
@@ -224,6 +227,8 @@ func (t *table) noteProperty(name, value []byte) error {
 		t.hasTombstones = number > 0
 	case filterBitsName:
 		t.filterBits = number
+	case zstdLevelName:
+		t.zstdLevel = number
 	case "rocksdb.num.entries":
 		t.rows = number
 	case "rocksdb.data.size", "pebble.value-blocks.size":

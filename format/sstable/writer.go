@@ -23,6 +23,7 @@ const (
 	// A table may ask for larger blocks, but two must fit a pooled buffer.
 	maxDataBlockBytes  = maxPooledBytes / 4
 	blocksPerSmallFile = 4
+	leastKeysPerBlock  = 8
 	// A search within a block starts at a restart point, whose key is stored whole.
 	rowsPerRestart = 16
 	// anyMerger is the name by which a file says that it needs no merge operator, so that any engine opens it.
@@ -180,7 +181,7 @@ func (w *writer) add(row *format.Entry) {
 		w.endDataBlock()
 	}
 	if w.open.Rows == 0 {
-		w.open.First = append(w.open.First[:0], row.Key...)
+		w.open.First, w.endAt = append(w.open.First[:0], row.Key...), max(w.endAt, w.codec.blockBytesFor(len(row.Key)))
 		if sequence != 0 {
 			w.open.earlierRows = firstOfKey - sequence
 		}
@@ -349,6 +350,9 @@ func (w *writer) properties(dataBytes, filterBytes, indexBytes uint64) []byte {
 	number("rocksdb.raw.value.size", w.valueBytes)
 	if filterBytes > 0 {
 		number(filterBitsName, uint64(w.filter.bits))
+	}
+	if w.method == zstdCompression && w.codec.zstdLevel != 0 {
+		number(zstdLevelName, uint64(w.codec.zstdLevel))
 	}
 	return w.data.finish()
 }

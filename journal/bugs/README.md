@@ -3,6 +3,9 @@
 One file for each. Models found them all. [The README](../../docs/known-issues.md) lists those that are open.
 
 - [The last fresh seeds: a backup given up, a stray object, a late merge and a false alarm](the-last-fresh-seeds.md)
+- [A table's layout, or many slots, took a worker past its memory](a-layout-took-a-worker-past-its-memory.md)
+- [Long keys in small blocks left many small sstables](long-keys-left-small-sstables.md)
+- [A merge of sstables ignored the level of compression](sstables-kept-their-level.md)
 - [A deletion waited for a file with older annotations of times](a-deletion-waited-for-older-times.md)
 - [Each change of leader let a deep cell grow](each-change-of-leader-let-a-deep-cell-grow.md)
 - [Many deep tables starved the cold ones](many-deep-tables-starved-the-cold-ones.md)

@@ -13,12 +13,14 @@ import (
 	"github.com/klauspost/compress/zstd"
 	footer "github.com/parquet-go/parquet-go/format"
 	"github.com/pierrec/lz4/v4"
+
+	"github.com/quarrystone/tamp/format/internal/encoders"
 )
 
 // The options are constants that the library accepts, so making a coder cannot fail.
 var (
-	zstdEncoders, thoroughEncoders = newZstdEncoders(zstd.SpeedFastest), newZstdEncoders(zstd.SpeedBetterCompression)
-	usualEncoders, bestEncoders    = newZstdEncoders(zstd.SpeedDefault), newZstdEncoders(zstd.SpeedBestCompression)
+	zstdEncoders, thoroughEncoders = newZstdEncoders(zstd.SpeedFastest, 1<<20), newZstdEncoders(zstd.SpeedBetterCompression, 1<<20)
+	usualEncoders, bestEncoders    = newZstdEncoders(zstd.SpeedDefault, 1<<20), newZstdEncoders(zstd.SpeedBestCompression, 1<<20)
 	zstdDecoders                   = sync.Pool{New: func() any {
 		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true))
 		return decoder
@@ -27,18 +29,14 @@ var (
 	brotliWriters = sync.Pool{New: func() any { return brotli.NewWriter(nil) }}
 )
 
-func newZstdEncoders(level zstd.EncoderLevel) *sync.Pool {
-	return &sync.Pool{New: func() any {
-		// The fastest level skips Huffman coding where it finds no matches, which would leave random hex digits as they are.
-		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithAllLitEntropyCompression(true),
-			zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithZeroFrames(true), zstd.WithWindowSize(1<<20))
-		return encoder
-	}}
+func newZstdEncoders(level zstd.EncoderLevel, windowBytes int) *encoders.Pool {
+	// The fastest level skips Huffman coding where it finds no matches, which would leave random hex digits as they are.
+	return encoders.NewPool(level, windowBytes, zstd.WithAllLitEntropyCompression(true), zstd.WithZeroFrames(true))
 }
 
 // encodersOfLevel takes a level as the zstd program counts them. The library has fewer, and its last is left out, since
 // that takes 100 MB and up to forty times as long as the one before.
-func encodersOfLevel(level int) *sync.Pool {
+func encodersOfLevel(level int) *encoders.Pool {
 	switch zstd.EncoderLevelFromZstd(level) {
 	case zstd.SpeedFastest:
 		return zstdEncoders
@@ -51,7 +49,7 @@ func encodersOfLevel(level int) *sync.Pool {
 	}
 }
 
-func (p *Plan) dictionaryEncoders() *sync.Pool { return encodersOfLevel(max(p.Level, 1)) }
+func (p *Plan) dictionaryEncoders() *encoders.Pool { return encodersOfLevel(max(p.Level, 1)) }
 
 // mayHold is false if packed certainly has fewer bytes than a large size, for which no room need then be made.
 func mayHold(codec footer.CompressionCodec, packed []byte, size int) bool {
@@ -146,10 +144,8 @@ func compress(codec footer.CompressionCodec, buffer *[]byte, page []byte) ([]byt
 	}
 }
 
-func compressZstd(encoders *sync.Pool, buffer *[]byte, page []byte) []byte {
-	encoder := encoders.Get().(*zstd.Encoder)
-	defer encoders.Put(encoder)
-	*buffer = encoder.EncodeAll(page, (*buffer)[:0])
+func compressZstd(pool *encoders.Pool, buffer *[]byte, page []byte) []byte {
+	*buffer = pool.Compress((*buffer)[:0], page)
 	return *buffer
 }
 

@@ -17,11 +17,23 @@ const (
 	leastSavingOfLevel = 0.03
 )
 
-// A Sample is a chunk of an input, to whose compression a plan's is to be raised, up to MostLevel.
+// A Sample is a chunk of an input, to whose compression a plan's is to be raised.
 type Sample struct {
-	File      io.ReaderAt
-	Chunk     *footer.ColumnMetaData
-	MostLevel int
+	File  io.ReaderAt
+	Chunk *footer.ColumnMetaData
+}
+
+// Spare is memory that the plans of one pass take only if they turn out to need it, and then share. Without it, they compress less.
+type Spare struct {
+	// Take reserves some bytes until the pass ends, unless it would have to wait. It may be nil.
+	Take func(bytes int64) bool
+	// These are set once they have been reserved.
+	bestLevel, farPages bool
+}
+
+func (s *Spare) has(reserved *bool, bytes int64) bool {
+	*reserved = *reserved || s.Take != nil && s.Take(bytes)
+	return *reserved
 }
 
 // chooseLevel does nothing after the first time. A sample that cannot be read is ignored, since the merge will read it too.
@@ -58,7 +70,7 @@ func (p *Plan) chooseLevel() {
 		return
 	}
 	for _, level := range [...]int{3, 6, BestLevel} {
-		if level > sample.MostLevel || (1-leastSaving)*smallest <= stored {
+		if (1-leastSaving)*smallest <= stored || level == BestLevel && !p.Spare.has(&p.Spare.bestLevel, BestLevelBytes) {
 			return
 		}
 		if got := size(compressZstd(encodersOfLevel(level), frame, page)); got < (1-leastSavingOfLevel)*smallest {

@@ -44,6 +44,10 @@ type Plan struct {
 	Level int
 	// Sample may be nil. It may raise a Level of 0.
 	Sample *Sample
+	// Spare may be nil if Sample is.
+	Spare *Spare
+	// WantsSpeed is set if the table has chosen a low level, which no swelling of the column then overrules.
+	WantsSpeed bool
 	// IsUTF8 says that the column's texts should be. The Writer clears it at one that is not.
 	IsUTF8 bool
 
@@ -58,6 +62,7 @@ type Plan struct {
 	// chunks numbers the chunks, from 1.
 	chunks uint32
 	habit  habit
+	reach  reach
 	// wholeBytes is set while codes are packed in whole bytes. It is decided again after pagesToTrial more pages.
 	wholeBytes   bool
 	pagesToTrial int
@@ -170,6 +175,9 @@ func (w *Writer) itemsPerPage() int {
 
 // A higher level finds more repeats in a larger page.
 func (w *Writer) bytesPerPage() int {
+	if w.plan.reach.isFar {
+		return farPageBytes - pageBytes // Its values' lengths and its levels must fit too.
+	}
 	return pageBytes * (1 + One(w.plan.Level > 3) + 2*One(w.expected != nil))
 }
 
@@ -356,6 +364,7 @@ func (w *Writer) endPage() error {
 	if err != nil {
 		return err
 	}
+	w.adjustReach(extent.Length)
 	w.chunk.Pages = append(w.chunk.Pages, extent)
 	w.chunk.Offsets.PageLocations = append(w.chunk.Offsets.PageLocations,
 		footer.PageLocation{Offset: offset, CompressedPageSize: int32(extent.Length), FirstRowIndex: w.rows})
@@ -416,6 +425,9 @@ func (w *Writer) store(header *footer.PageHeader, encoding footer.Encoding, page
 func (w *Writer) compressPage(h *habit, usual float64) ([]byte, error) {
 	if codec := w.chunk.Metadata.Codec; codec != footer.Zstd {
 		return compress(codec, &w.packed, w.page)
+	}
+	if w.plan.reach.isFar {
+		return compressZstd(farEncoders, &w.packed, w.page), nil
 	}
 	if w.plan.Level > 0 {
 		return compressZstd(encodersOfLevel(w.plan.Level), &w.packed, w.page), nil

@@ -1,0 +1,1 @@
+# A search by numbers
