@@ -27,7 +27,8 @@ func rowsNearTheLimits(random *rand.Rand) (rows []*format.Entry) {
 	stem := noise(length())
 	for range 1 + random.IntN(600) {
 		own := noise(min(length(), 200))
-		key := append(noise(len(stem) + len(own))[:0], slices.Concat(stem, own)...)
+		key := noise(len(stem) + len(own))
+		copy(key, slices.Concat(stem, own))
 		rows = append(rows, &format.Entry{Row: format.Row{Key: key, Value: noise(length()), Deleted: random.IntN(30) == 0}})
 	}
 	slices.SortStableFunc(rows, func(a, b *format.Entry) int { return bytes.Compare(a.Key, b.Key) })
