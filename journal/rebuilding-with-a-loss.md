@@ -55,3 +55,6 @@ From level 6 they do. Such a merge leaves a [bridge](../internal/core/catalog/br
 A bridge names only the inputs that may lead to a kept file, and has no offsets. It need last only as long as the newest backup, since the next one names its output.
 
 A table whose every merge rewrites its oldest rows would still leave a bridge for each job. So a table has at most 256 kept records, and 16 more for each kept file. Past that, the rebuild names the backup's files as before.
+
+**What bridges cost.** One for a merge of ten files takes 80 bytes, in the queue of kept records on disk, and it ends with its backup. So the bound is 20 KB for a table, and 1.3 KB for each kept file.
+`tamp-lab bench steady` ran for 3 minutes at 10 jobs a second, with a backup every 30 s, once with bridges and once without, on a busy machine. Both ended with a live heap of 20 MiB and a data folder of 17 MiB. That load is too small to show more than that nothing grows fast.

@@ -1,6 +1,7 @@
 package tableops_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/tableops"
@@ -207,4 +209,31 @@ func TestConsentBringsBackNoRowOfAKeyThatARemovedSiblingShared(t *testing.T) {
 		lose(file)
 	}
 	wantRefusal(t, acceptLoss(t, table), "remove-file")
+}
+
+// The first and the third file of one key are lost, each with one of its inputs. The first leaves its surviving rows to the third.
+func TestKnownBugConsentReordersAKeyThatTwoLostFilesShare(t *testing.T) {
+	table, random := newMergedTable(t, appendOnly, 5000), rand.New(rand.NewPCG(1, 0))
+	var inputs []*tampv1.File
+	for range 10 {
+		var rows []string
+		for range 5 {
+			rows = append(rows, "k="+noise(random, 400))
+		}
+		inputs = append(inputs, write(t, table, rows...))
+	}
+	outputs, before := rewriteAll(t, table), rowsOf(t, table)
+	for _, file := range []*tampv1.File{outputs[0], outputs[2], inputs[0], inputs[5]} {
+		lose(file)
+	}
+	acceptLoss(t, table)
+	after, want := rowsOf(t, table), slices.Concat(before[5:25], before[30:])
+	if !slices.Equal(slices.Sorted(slices.Values(after)), slices.Sorted(slices.Values(want))) {
+		t.Fatalf("the table has %d rows, which are not the %d that survive", len(after), len(want))
+	}
+	var wrong error
+	if !slices.Equal(after, want) {
+		wrong = errors.New("the key's rows are not in the order of their writes")
+	}
+	known.Bug(t, wrong)
 }

@@ -8,4 +8,4 @@
 
 **Tests.** `TestAnUpsertThatSpansTheRiseToLevel6ConflictsWithABlindAppend`. The second read has no test of its own.
 
-**Cost.** Each shard looks at all its tables once, in the entry that raises the level. Those tables' open ingests are late. Until the upgrade is finished, each blind append to one makes one more call.
+**Cost.** Each shard looks at all its tables once, in the entry that raises the level. With 100,000 idle tables in one shard, that took 0.4 s and no lasting memory, also if 1,000 of them were such tables. If all were, it took 1.2 s and woke them all, which needs 280 MB until they sleep again. Each is one run on a busy machine. A million tables in 24 shards are 42,000 in each. Those tables' open ingests are late. Until the upgrade is finished, each blind append to one makes one more call.
