@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math/big"
 	"slices"
-	"unicode/utf8"
 
 	"github.com/quarrystone/tamp/format/parquet/internal/column"
 )
@@ -81,7 +80,7 @@ func noteSurvivors(takes []take, kept []uint16) {
 }
 
 func hasOtherText(v *column.Vector) bool {
-	return slices.ContainsFunc(v.Texts, func(t *column.Text) bool { return !utf8.Valid(t.Data) })
+	return slices.ContainsFunc(v.Texts, func(t *column.Text) bool { return !t.IsUTF8() })
 }
 
 // faultOf returns no test for a leaf whose type allows all that can be stored.

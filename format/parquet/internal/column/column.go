@@ -13,6 +13,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"unicode/utf8"
 
 	"github.com/cespare/xxhash/v2"
 	footer "github.com/parquet-go/parquet-go/format"
@@ -87,6 +88,7 @@ type Text struct {
 	// Hash is the XXH64 of Data.
 	Hash uint64
 	// chunk is the number of the last chunk in which a Writer met the text, and code its place in that chunk's dictionary.
+	// Until a Writer has met it, code may be isValid.
 	chunk uint32
 	code  int32
 	// place is 0, or has in its high half the number of a stretch of rising entries in a dictionary, and in its low half the entry's.
@@ -97,6 +99,19 @@ type Text struct {
 // A dictionary has its entries in the order in which they first came, so in a sorted file most of them rise.
 func (t *Text) Follows(other *Text) bool {
 	return t.place > other.place && (t.place^other.place)>>32 == 0
+}
+
+const isValid = -1
+
+// IsUTF8 reports whether a text is valid UTF-8. It reads an entry of a dictionary only once.
+func (t *Text) IsUTF8() bool { return t.code == isValid || t.checkUTF8() }
+
+func (t *Text) checkUTF8() bool {
+	valid := utf8.Valid(t.Data)
+	if valid && t.chunk == 0 && t != NoText {
+		t.code = isValid
+	}
+	return valid
 }
 
 // NoText fills the slot of a null.

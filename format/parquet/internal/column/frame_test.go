@@ -75,6 +75,15 @@ func FuzzUnframe(f *testing.F) {
 	})
 }
 
+func TestALargePageIsSearchedIfItsRepeatsLieBeyondTheSample(t *testing.T) {
+	for period, want := range map[int]effort{20_000: fastSearch, 1 << 16: noCodes} {
+		page := pageOf(func(i int) uint64 { return rand.New(rand.NewPCG(1, uint64(i%period))).Uint64N(1 << 24) }, 0, 1<<16)
+		if got := tryEfforts(new([]byte), page, records{1 << 16, 8}, math.Inf(1)); got != want {
+			t.Errorf("ids that come again after %d get effort %d, want %d", period, got, want)
+		}
+	}
+}
+
 func TestEffortFollowsTheValues(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	var h habit

@@ -1,6 +1,9 @@
 package column
 
-import "math"
+import (
+	"encoding/binary"
+	"math"
+)
 
 // An effort is a way to make a Zstandard frame. Each takes longer than the one before.
 type effort int
@@ -84,12 +87,49 @@ func tryEfforts(buffer *[]byte, page []byte, r records, usual float64) (best eff
 		}
 	}
 	try(noSearch, quickFrame(other, page, r, true), leastSavingOfInput*size(*buffer))
-	try(fastSearch, compressZstd(zstdEncoders, other, page), min(leastSaving*size(*buffer), leastSavingOfInput*size(page)))
+	if size(*buffer) <= usual && !mayRepaySearch(other, page, r, best == noSearch) {
+		return best
+	}
+	try(fastSearch, compressZstd(zstdEncoders, other, page), leastSavingOfSearch(*buffer, page))
 	// A thorough search is far slower where it finds few repeats.
 	if best == fastSearch && size(*buffer) < goodRatio*size(page) && (1-leastSaving)*size(*buffer) > usual {
 		try(thoroughSearch, compressZstd(thoroughEncoders, other, page), leastSaving*size(*buffer))
 	}
 	return best
+}
+
+func leastSavingOfSearch(frame, page []byte) float64 {
+	return min(leastSaving*size(frame), leastSavingOfInput*size(page))
+}
+
+// mayRepaySearch is false for a large page of numbers that seldom come twice, and whose end gains little from a search.
+// A wide file's columns have few pages each, so whole trials of them would be much of a merge.
+func mayRepaySearch(buffer *[]byte, page []byte, r records, mayCode bool) bool {
+	if !r.areSearchable(page) || r.count < 3*trialValues || oftenRecur(page[len(page)-8*r.count:]) {
+		return true
+	}
+	sample := page[len(page)-8*trialValues:]
+	quick := quickFrame(buffer, sample, records{trialValues, 8}, mayCode)
+	// A search of the whole page has more to find repeats in, so the sample needs only a part of the saving.
+	most := size(quick) - leastSavingOfSearch(quick, sample)/4
+	return size(compressZstd(zstdEncoders, buffer, sample)) < most
+}
+
+// oftenRecur reports whether several of the last few numbers have a low half that has come before.
+func oftenRecur(numbers []byte) bool {
+	const few, several = 64, 3
+	var last [1 << 10]uint32
+	slotOf := func(half uint32) *uint32 { return &last[half*0x9e3779b1>>22] }
+	end, found := len(numbers)-8*few, 0
+	for at := end; at < len(numbers); at += 8 {
+		half := binary.LittleEndian.Uint32(numbers[at:])
+		*slotOf(half) = half
+	}
+	for at := 0; at < end && found < several; at += 8 {
+		half := binary.LittleEndian.Uint32(numbers[at:])
+		found += One(*slotOf(half) == half)
+	}
+	return found == several
 }
 
 // trySearchByNumbers follows a trial that the library's fast search won, and returns the least effort that does about as well.

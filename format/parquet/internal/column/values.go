@@ -277,7 +277,7 @@ func (r *valueReader) readPlainTexts(out []*Text, texts []Text) error {
 			return errShort
 		}
 		text := &texts[i]
-		text.Data, text.Hash, text.chunk, text.place = rest[:length], xxhash.Sum64(rest[:length]), 0, 0
+		text.Data, text.Hash, text.chunk, text.code, text.place = rest[:length], xxhash.Sum64(rest[:length]), 0, 0, 0
 		out[i], rest, longest = text, rest[length:], max(longest, length)
 	}
 	r.plain, r.longest = rest, longest
