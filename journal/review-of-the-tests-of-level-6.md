@@ -73,5 +73,5 @@ It did not review new test files, the recorded fixtures, or the product's code b
 The next full run failed in three more tests.
 
 - Two did not expect that a recovery now makes a backup of its own more often, and keeps earlier backups until it is finished. A further model found the change to `TestWhatARehearsalDropsAtOnceIsInItsEpochsBackup` as strict.
-  `TestAnOverrideFromAStaleDiskGoesOnFromTheStore` now demands that the backup stays, finishes the recovery, and then demands its expiry as before. **No second model has read that change.**
-- That model rejected a longer limit in [the test of the background budget](one-budget-for-the-background.md), and proposed an expected failure. It has not read the result.
+  `TestAnOverrideFromAStaleDiskGoesOnFromTheStore` now demands that the backup stays, finishes the recovery, and then demands its expiry as before. Another model later read that change, and found it as strict: the finish deletes only a recovery's own backups, so this one must still expire by itself.
+- That model rejected a longer limit in [the test of the background budget](one-budget-for-the-background.md), and proposed an expected failure. Another model later read the result, and found it weaker. The first test's two slow stores were new to every node, and that case was left in neither half. A look then waited 1.84 and 1.36 s. After the budget's next change it waited 0.8 s.
