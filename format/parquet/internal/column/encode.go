@@ -273,7 +273,7 @@ func (w *Writer) appendCodes() (err error) {
 				stored, _ := compress(codec, &w.packed, w.page) // A failure will come again.
 				sizes[i] = len(stored)
 			}
-			plan.wholeBytes, plan.pagesToTrial = float64(sizes[1]) < (1-leastSaving)*float64(sizes[0]), 4*maxPagesPerTrial
+			plan.wholeBytes, plan.pagesToTrial = float64(sizes[1]) < (1-leastSaving)*float64(sizes[0]), maxPagesPerTrial
 		}
 	}
 	pack(plan.wholeBytes)

@@ -24,7 +24,7 @@ const (
 	// the library's again at a page that shrinks less than the last trial's did, by mostDrift.
 	mostGrowthByNumbers, mostDrift = 1.03, 1.25
 	// So many pages follow each trial. That doubles while trials agree.
-	leastPagesPerTrial, maxPagesPerTrial = 8, 32
+	leastPagesPerTrial, maxPagesPerTrial = 8, 128
 	goodRatio                            = 0.25
 	leastTriedBytes, leastDriftBytes     = 4 << 10, 1 << 10
 )
