@@ -39,12 +39,25 @@ func (c *Client) TrustOffsets(ctx context.Context, producer, prefix string) erro
 // Offsets returns a producer's stored offset, or its last sequence, in each table whose name starts with prefix.
 // A table that it has never committed to is left out, so the map gives 0 for that.
 func (c *Client) Offsets(ctx context.Context, producer, prefix string) (map[string]uint64, error) {
+	return c.listOffsets(ctx, &tampv1.ListOffsetsRequest{Producer: producer, Prefix: prefix})
+}
+
+// OffsetsInDoubt is Offsets for the tables that may lack records from before the producer's safe point, since a recovery or a restore.
+// It includes those whose offset is 0. A table that gets no new record refuses no commit, so this is how a writer learns that it
+// must read the log again for that one. It costs little while no table is in doubt.
+func (c *Client) OffsetsInDoubt(ctx context.Context, producer, prefix string) (map[string]uint64, error) {
+	return c.listOffsets(ctx, &tampv1.ListOffsetsRequest{Producer: producer, Prefix: prefix, OnlyInDoubt: true})
+}
+
+func (c *Client) listOffsets(ctx context.Context, req *tampv1.ListOffsetsRequest) (map[string]uint64, error) {
 	var offsets map[string]uint64
 	err := c.retry(ctx, func(ctx context.Context, n *node, heard func()) error {
 		offsets = map[string]uint64{}
-		err := receiveAll(ctx, n.ListOffsets, &tampv1.ListOffsetsRequest{Producer: producer, Prefix: prefix}, heard, func(part *tampv1.ListOffsetsResponse) error {
+		err := receiveAll(ctx, n.ListOffsets, req, heard, func(part *tampv1.ListOffsetsResponse) error {
 			for _, o := range part.GetOffsets() {
-				offsets[o.GetTable()] = o.GetOffset()
+				if o.GetInDoubt() == req.OnlyInDoubt {
+					offsets[o.GetTable()] = o.GetOffset()
+				}
 			}
 			return nil
 		})

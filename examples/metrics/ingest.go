@@ -33,6 +33,8 @@ const (
 	callTimeout = 30 * time.Second
 	// A flush waits this long for the tables of new tenants, whose shard may be down.
 	prepareTimeout = 5 * time.Second
+	// It waits this long to hear which tables are in doubt. A later answer is left for a later flush.
+	doubtsTimeout = time.Second
 )
 
 // An ingester reads one log. The file stands in for a partition of a Kafka topic, and its offsets count bytes.
@@ -52,6 +54,14 @@ type ingester struct {
 	pending map[string][]sample
 	// prepared has the tables that are known to exist, with their retention.
 	prepared map[string]bool
+	// doubts is set while the question for the tables in doubt awaits its answer.
+	doubts chan doubts
+}
+
+// doubts has the stored offsets of the tables in doubt, and all those that the ingester knew when it asked.
+type doubts struct {
+	stored, known map[string]uint64
+	err           error
 }
 
 func (s service) ingest(ctx context.Context, path string, every, keep time.Duration, replay bool) (err error) {
@@ -70,6 +80,9 @@ func (s service) ingest(ctx context.Context, path string, every, keep time.Durat
 		in.start, in.next = in.offsets[progressTable], in.offsets[progressTable]
 	}
 	for tick := time.Tick(every); ; {
+		if err := in.followDoubts(ctx); err != nil && ctx.Err() == nil {
+			log.Printf("asking which tables may lack samples: %v", err)
+		}
 		if err := in.read(); err != nil {
 			return err
 		}
@@ -171,13 +184,48 @@ func (in *ingester) readAgain(ctx context.Context, refused []client.Append) erro
 	for _, a := range refused {
 		stored[a.Table] = a.Next
 	}
+	in.goBack(stored, refused[0].Table)
+	return err
+}
+
+// followDoubts goes back in the log for the tables that have lost samples, even if no append to them is refused since their tenants are quiet.
+func (in *ingester) followDoubts(ctx context.Context) error {
+	if in.doubts == nil {
+		answer, known := make(chan doubts, 1), maps.Clone(in.offsets)
+		in.doubts = answer
+		go func() {
+			ctx, cancel := context.WithTimeout(ctx, callTimeout)
+			defer cancel()
+			stored, err := in.tamp.OffsetsInDoubt(ctx, in.producer, "metrics")
+			answer <- doubts{stored, known, err}
+		}()
+	} else if len(in.doubts) == 0 {
+		return nil
+	}
+	select {
+	case d := <-in.doubts:
+		in.doubts = nil
+		// The answer is out of date for a table that has had an append since.
+		maps.DeleteFunc(d.stored, func(table string, offset uint64) bool {
+			return offset >= in.readFrom(table) || in.offsets[table] != d.known[table]
+		})
+		if len(d.stored) > 0 {
+			in.goBack(d.stored, slices.Min(slices.Collect(maps.Keys(d.stored))))
+		}
+		return d.err
+	case <-time.After(doubtsTimeout):
+		return nil
+	}
+}
+
+// goBack reads some tables' samples again from their stored offsets.
+func (in *ingester) goBack(stored map[string]uint64, cause string) {
 	in.next = in.safePoint()
 	clear(in.pending)
 	for table, offset := range stored {
 		in.offsets[table], in.since[table], in.next = offset, offset, min(in.next, offset)
 	}
-	log.Printf("table %s may lack samples, so the log is read again from offset %d", refused[0].Table, in.next)
-	return err
+	log.Printf("table %s may lack samples, so the log is read again from offset %d", cause, in.next)
 }
 
 func (in *ingester) safePoint() uint64 {

@@ -46,7 +46,7 @@ func command(ctx context.Context, args []string) error {
 	flags := flag.NewFlagSet(args[0], flag.ExitOnError)
 	every := flags.Duration("every", 5*time.Second, "ingest: how often to flush")
 	keep := flags.Duration("keep", 30*24*time.Hour, "ingest: the retention of a new tenant")
-	replay := flags.Bool("replay", false, "ingest: read the log from its start, as is needed once after a recovery or a restore")
+	replay := flags.Bool("replay", false, "ingest: read the log from its start, to bring back tables that a recovery has lost whole")
 	listen := flags.String("listen", "127.0.0.1:7410", "serve: the address")
 	_ = flags.Parse(args[1:]) // A mistake ends the program.
 	if args[0] == "ingest" && (flags.NArg() != 1 || *every <= 0 || *keep < time.Second) {

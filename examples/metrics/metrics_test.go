@@ -17,7 +17,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrystone/tamp/client"
 	"github.com/quarrystone/tamp/internal/cli"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/dev/local"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 	"github.com/quarrystone/tamp/tableops"
@@ -115,12 +117,14 @@ func (r *rig) query(address net.Addr, query string) (status int, lines []string)
 	return response.StatusCode, slices.Sorted(strings.Lines(string(body)))
 }
 
-func newRig(t *testing.T) *rig {
+func newRig(t *testing.T) *rig { return newRigWith(t, local.Config{Shards: 2, Workers: 1}) }
+
+func newRigWith(t *testing.T, config local.Config) *rig {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
 	r := &rig{T: t, ctx: ctx, random: rand.New(rand.NewPCG(1, 2)), want: map[string][]string{}}
 	var err error
-	r.Cluster, err = local.Start(ctx, local.Config{Shards: 2, Workers: 1})
+	r.Cluster, err = local.Start(ctx, config)
 	r.check(err)
 	t.Cleanup(func() { _ = r.Close() })
 	t.Setenv("TAMP_CLUSTER", strings.Join(r.Addresses(), ","))
@@ -191,6 +195,60 @@ func TestARestoredTenantGetsItsSamplesBackAndADroppedOneDoesNot(t *testing.T) {
 	r.send("restored", "dropped")
 	r.wantSamples("restored", 3)
 	r.wantSamples("dropped", 2)
+}
+
+func TestAQuietTenantGetsItsSamplesBackAfterARestore(t *testing.T) {
+	r := newRig(t)
+	r.restart(0)
+	r.send("running", "restarted", "dropped", "busy")
+	r.awaitSafe()
+	_, err := r.Client.CreateBackup(r.ctx)
+	r.check(err)
+	r.send("running", "restarted", "dropped")
+	r.awaitSafe()
+	r.drop("dropped")
+	for _, tenant := range []string{"running", "restarted"} {
+		if tenant == "restarted" {
+			r.kill(0)
+		}
+		r.drop(tenant)
+		_, err = tableops.Cluster{Client: r.Client}.Restore(r.ctx, tableops.RestoreOptions{Table: tenantPrefix + tenant, Backup: "latest"})
+		if r.check(err); tenant == "restarted" {
+			r.restart(0)
+		}
+		r.until("tenant "+tenant+" has both samples", func() bool { return r.table(tenant).GetRows() >= 2 })
+	}
+	r.check(r.Client.TrustOffsets(r.ctx, "", "metrics"))
+	r.send("running", "restarted")
+	r.wantSamples("running", 3)
+	r.wantSamples("restarted", 3)
+	if _, err := r.Client.GetTable(r.ctx, tenantPrefix+"dropped"); !client.IsRefused(err, tampv1.RefusalCode_REFUSAL_CODE_NOT_FOUND) {
+		t.Errorf("the dropped tenant is back: %v", err)
+	}
+}
+
+func TestANewTenantWhoseShardIsDownStopsNoOther(t *testing.T) {
+	r := newRigWith(t, local.Config{Nodes: 3, Replicas: 1, Shards: 3})
+	shardOf := func(table string) uint32 { return rules.ShardOf(table, 3) }
+	tenantIn := func(isWanted func(shard uint32) bool) (tenant string) {
+		for tenant = "t"; !isWanted(shardOf(tenantPrefix + tenant)); {
+			tenant += "x"
+		}
+		return tenant
+	}
+	// Shard 0 has the cluster's settings, so it stays up.
+	lost := tenantIn(func(shard uint32) bool { return shard != 0 && shard != shardOf(progressTable) })
+	served := tenantIn(func(shard uint32) bool { return shard == 0 })
+	r.restart(0)
+	r.send(served)
+	r.wantSamples(served, 1)
+	node, err := r.Leader(r.ctx, shardOf(tenantPrefix+lost))
+	r.check(err)
+	node.Kill()
+	r.send(lost, served)
+	r.until("the other tenant has its sample", func() bool { return r.table(served).GetRows() == 2 })
+	r.check(node.Start(r.ctx))
+	r.wantSamples(lost, 1)
 }
 
 func TestABackfillOfMoreHoursThanOneCommitHoldsGetsThrough(t *testing.T) {

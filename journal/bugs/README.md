@@ -837,6 +837,7 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 - [One flipped bit undid the local store's last writes](one-flipped-bit-undid-the-stores-last-writes.md)
 - [One put of a map with optional keys broke every Python snapshot](one-put-of-a-map-broke-python.md)
 - [One tenant stopped the metrics example](one-tenant-stopped-the-metrics-example.md)
+- [The metrics example lost a quiet tenant's samples](the-metrics-example-lost-a-quiet-tenants-samples.md)
 - [New format options added names that rows could not](options-added-names-that-rows-could-not.md)
 - [`--plain-files` named files before their sync](plain-files-were-named-before-their-sync.md)
 - [Producers filled the memory, and coordinators died again at each start](producers-filled-the-memory.md)

@@ -6,6 +6,6 @@
 
 **Fix.** An append ends at the offset where it reaches 2,000 hours, and the rest waits for the next flush. The making of tables has a deadline of its own, of 5 s.
 
-**Test.** `TestABackfillOfMoreHoursThanOneCommitHoldsGetsThrough`.
+**Test.** `TestABackfillOfMoreHoursThanOneCommitHoldsGetsThrough` and `TestANewTenantWhoseShardIsDownStopsNoOther`.
 
 **Cost.** While a new tenant's shard is down, each flush begins 5 s late.

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"strings"
 
@@ -64,12 +65,15 @@ func (ap *applier) judgeReadFrom(l *lease, req *wire.Result) *wire.Outcome {
 
 // offsetInDoubt reports whether a table may lack records from before the safe point of a producer's writers.
 func (hist *shardHistory) offsetInDoubt(t *Table, producer string) bool {
-	doubts := offsetDoubts.get(hist.parts)
+	return isInDoubt(offsetDoubts.get(hist.parts), t.state.TableID, t.state.Spec.GetName(), producer)
+}
+
+func isInDoubt(doubts *wire.OffsetDoubts, id TableID, name, producer string) bool {
 	if doubts == nil {
 		return false
 	}
-	name, after := t.state.Spec.GetName(), uint64(0)
-	if at, isCopy := findDoubted(doubts, t); isCopy {
+	var after uint64
+	if at, isCopy := findDoubted(doubts, id); isCopy {
 		after = doubts.Copies[at].AfterConsent
 	} else if _, dropped := slices.BinarySearch(doubts.Dropped, xxhash.Sum64String(name)); dropped || !doubts.Recovered {
 		return false
@@ -80,8 +84,29 @@ func (hist *shardHistory) offsetInDoubt(t *Table, producer string) bool {
 // OffsetsInDoubt reports whether a table's offsets are, for any producer.
 func (rd *Reader) OffsetsInDoubt(t *Table) bool { return rd.history.offsetInDoubt(t, "") }
 
-func findDoubted(doubts *wire.OffsetDoubts, t *Table) (at int, found bool) {
-	return slices.BinarySearchFunc(doubts.GetCopies(), uint64(t.state.TableID), func(c *wire.DoubtedCopy, id uint64) int { return cmp.Compare(c.Table, id) })
+// DoubtedOffsets is Offsets for the tables in which a producer's is in doubt. It visits no table while the shard has no doubt.
+func (rd *Reader) DoubtedOffsets(producer, prefix string) iter.Seq2[string, uint64] {
+	doubts := offsetDoubts.get(rd.parts)
+	if doubts == nil {
+		return func(func(string, uint64) bool) {}
+	}
+	copies, all := map[string]TableID{}, rd.Offsets(producer, prefix)
+	for _, c := range doubts.Copies {
+		if t := rd.tables.peek(TableID(c.Table)); t != nil {
+			copies[t.state.Spec.GetName()] = t.state.TableID
+		}
+	}
+	return func(yield func(string, uint64) bool) {
+		for name, offset := range all {
+			if isInDoubt(doubts, copies[name], name, producer) && !yield(name, offset) {
+				return
+			}
+		}
+	}
+}
+
+func findDoubted(doubts *wire.OffsetDoubts, table TableID) (at int, found bool) {
+	return slices.BinarySearchFunc(doubts.GetCopies(), uint64(table), func(c *wire.DoubtedCopy, id uint64) int { return cmp.Compare(c.Table, id) })
 }
 
 // noteReadAgain follows the commit of a result with a producer.
@@ -108,7 +133,7 @@ func (hist *shardHistory) doubtOffsetsOf(t *Table) {
 		return
 	}
 	next := changedDoubts(offsetDoubts.get(hist.parts))
-	at, had := findDoubted(next, t)
+	at, had := findDoubted(next, t.state.TableID)
 	next.Copies = slices.Replace(next.Copies, at, at+int(table.FlagBits(had)), &wire.DoubtedCopy{Table: uint64(t.state.TableID), AfterConsent: next.ConsentsGiven})
 	offsetDoubts.set(hist.parts, next)
 }
@@ -149,7 +174,7 @@ func (hist *shardHistory) endDoubtsOfDropped(t *Table) {
 		return
 	}
 	hash := xxhash.Sum64String(t.state.Spec.GetName())
-	copyAt, restored := findDoubted(doubts, t)
+	copyAt, restored := findDoubted(doubts, t.state.TableID)
 	nameAt, known := slices.BinarySearch(doubts.Dropped, hash)
 	remember := doubts.Recovered && t.state.ReadAgainIn == hist.Incarnation() && !known && len(doubts.Dropped) < maxDroppedNames
 	if !restored && !remember {

@@ -40,7 +40,11 @@ func (s *Service) sendOffsets(shard uint32, req *tampv1.ListOffsetsRequest, stre
 	var offsets iter.Seq2[string, uint64]
 	var inDoubt bool
 	err := s.walkTables(stream.Context(), shard, func(c *catalog.Reader) {
-		offsets, inDoubt = c.Offsets(req.Producer, req.Prefix), !c.MayTellSequences()
+		list := c.Offsets
+		if req.OnlyInDoubt {
+			list = c.DoubtedOffsets
+		}
+		offsets, inDoubt = list(req.Producer, req.Prefix), !c.MayTellSequences()
 	})
 	if err != nil {
 		return err
@@ -63,8 +67,8 @@ func (s *Service) sendOffsets(shard uint32, req *tampv1.ListOffsetsRequest, stre
 	for name, offset := range offsets {
 		if offset != 0 && inDoubt {
 			return errSequencesInDoubt
-		} else if offset != 0 {
-			part.Offsets = append(part.Offsets, &tampv1.TableOffset{Table: name, Offset: offset})
+		} else if offset != 0 || req.OnlyInDoubt {
+			part.Offsets = append(part.Offsets, &tampv1.TableOffset{Table: name, Offset: offset, InDoubt: req.OnlyInDoubt})
 		}
 		if seen++; seen%tablesPerVisit == 0 {
 			turn.leave()

@@ -93,7 +93,10 @@ type ListOffsetsRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Producer string                 `protobuf:"bytes,1,opt,name=producer,proto3" json:"producer,omitempty"`
 	// Only tables whose names start with this.
-	Prefix        string `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Prefix string `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Only the tables that may lack records from before the producer's safe point, since a recovery or a restore. Such a table is
+	// listed even if its offset is 0. Members of the sixth release ignore this, and set no table's in_doubt.
+	OnlyInDoubt   bool `protobuf:"varint,1120,opt,name=only_in_doubt,json=onlyInDoubt,proto3" json:"only_in_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -140,6 +143,13 @@ func (x *ListOffsetsRequest) GetPrefix() string {
 		return x.Prefix
 	}
 	return ""
+}
+
+func (x *ListOffsetsRequest) GetOnlyInDoubt() bool {
+	if x != nil {
+		return x.OnlyInDoubt
+	}
+	return false
 }
 
 type ListOffsetsResponse struct {
@@ -191,7 +201,9 @@ type TableOffset struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	// The to of the producer's last commit, or its last sequence.
-	Offset        uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Offset uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	// Set only in the answer to only_in_doubt.
+	InDoubt       bool `protobuf:"varint,1120,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -238,6 +250,13 @@ func (x *TableOffset) GetOffset() uint64 {
 		return x.Offset
 	}
 	return 0
+}
+
+func (x *TableOffset) GetInDoubt() bool {
+	if x != nil {
+		return x.InDoubt
+	}
+	return false
 }
 
 // Says that no table lacks a record from before its writer's safe point, or that such records are given up.
@@ -342,15 +361,17 @@ const file_proto_tamp_v1_offsets_proto_rawDesc = "" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12!\n" +
 	"\tread_from\x18\x8c\x06 \x01(\x04H\x00R\breadFrom\x88\x01\x01B\f\n" +
 	"\n" +
-	"_read_from\"H\n" +
+	"_read_from\"m\n" +
 	"\x12ListOffsetsRequest\x12\x1a\n" +
 	"\bproducer\x18\x01 \x01(\tR\bproducer\x12\x16\n" +
-	"\x06prefix\x18\x02 \x01(\tR\x06prefix\"E\n" +
+	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12#\n" +
+	"\ronly_in_doubt\x18\xe0\b \x01(\bR\vonlyInDoubt\"E\n" +
 	"\x13ListOffsetsResponse\x12.\n" +
-	"\aoffsets\x18\x01 \x03(\v2\x14.tamp.v1.TableOffsetR\aoffsets\";\n" +
+	"\aoffsets\x18\x01 \x03(\v2\x14.tamp.v1.TableOffsetR\aoffsets\"W\n" +
 	"\vTableOffset\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"I\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x1a\n" +
+	"\bin_doubt\x18\xe0\b \x01(\bR\ainDoubt\"I\n" +
 	"\x13TrustOffsetsRequest\x12\x1a\n" +
 	"\bproducer\x18\x01 \x01(\tR\bproducer\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\"\x16\n" +
