@@ -18,11 +18,19 @@ func (s *Store) Settle(ctx context.Context, path string, size int64) (string, er
 	return s.CopyFresh(ctx, path, freshname.Other(path), size)
 }
 
+// ReplacesAtomically reports whether the server is one in which a late write is known to leave an object whole.
+// That is known only once it has answered some request with success.
+func (s *Store) ReplacesAtomically() (atomic, known bool) {
+	return s.traits.isAtomic.Load(), s.traits.hasAnswered.Load()
+}
+
 // noteWrite takes the outcome of one try at writing an object.
 func (s *Store) noteWrite(ctx context.Context, path string, err error) {
 	if err == nil {
 		s.answered.Add(path)
+		freshname.NoteWrite(path, true)
 	} else if s.leavesDoubt(freshname.Renaming(ctx), err) {
 		s.doubted.Add(path)
+		freshname.NoteWrite(path, false)
 	}
 }

@@ -39,8 +39,8 @@ func (s *Store) leavesDoubt(ctx context.Context, err error) bool {
 	case throttled(err) && refusal.Code != "SlowDownWrite": // With that code MinIO says that only some drives took the write.
 		return false
 	}
-	// MinIO may answer while some of its drives still write, and does not replace an object atomically.
-	return s.traits.mayBeMinIO.Load() || freshname.IsRenaming(ctx)
+	// MinIO may answer while some of its drives still write, and does not replace an object atomically. A proxy may hide its name.
+	return !s.traits.isAtomic.Load() || freshname.IsRenaming(ctx)
 }
 
 // A departure follows one write on its way out.

@@ -181,7 +181,10 @@ func TestAChecksumWithNoTypeMayBeOfThePartsThatTheETagCounts(t *testing.T) {
 
 // Put must keep its path, and the programs that call it count on it to outlast such errors.
 func TestAPlainPutIsRepeatedAfterAnInternalErrorUnlessTheServerMayBeMinIO(t *testing.T) {
-	for header, wantTries := range map[[2]string]int32{{"Server", "MinIO"}: 1, {"X-Xss-Protection", "1; mode=block"}: 1, {"Server", "AmazonS3"}: 2} {
+	for header, wantTries := range map[[2]string]int32{
+		{"Server", "MinIO"}: 1, {"X-Xss-Protection", "1; mode=block"}: 1, {"Server", "nginx"}: 1,
+		{"Server", "AmazonS3"}: 2, {"Server", "SeaweedFS 30GB 3.80"}: 2,
+	} {
 		var tries atomic.Int32
 		s := through(t, nil, func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
 			w.Header().Set(header[0], header[1])

@@ -41,8 +41,10 @@ func (n numbering) number(part, try int) int {
 
 // serverTraits is what a store's answers have shown of its server.
 type serverTraits struct {
-	isAmazon, mayBeMinIO  atomic.Bool
+	isAmazon, hasAnswered atomic.Bool
 	tookGaps, refusedGaps atomic.Bool
+	// isAtomic is set if the server is known to replace an object in one step.
+	isAtomic atomic.Bool
 	// listsTrees is set if the server is known to list nested folders in full: see walk.go.
 	listsTrees atomic.Bool
 	// isVersity is set for the gateway of "tamp store".
@@ -60,13 +62,28 @@ func (t *serverTraits) learnFrom(answer *http.Response) {
 	if lists := len(server) > 0 && slices.Contains([]string{"AmazonS3", "MinIO", "VERSITYGW"}, server[0]); lists != t.listsTrees.Load() {
 		t.listsTrees.Store(lists)
 	}
+	if is := namesAtomicServer(answer); is != t.isAtomic.Load() {
+		t.isAtomic.Store(is)
+	}
+	if !t.hasAnswered.Load() {
+		t.hasAnswered.Store(true)
+	}
 }
 
-// learnFromFailure notes whether the server may be MinIO. A proxy replaces that name, but passes on MinIO's other headers.
+// learnFromFailure takes only a known name for a sign, since a proxy may have answered in the server's place.
 func (t *serverTraits) learnFromFailure(answer *http.Response) {
-	if strings.HasPrefix(answer.Header.Get("Server"), "MinIO") || answer.Header.Get("X-Xss-Protection") != "" {
-		t.mayBeMinIO.Store(true)
+	if namesAtomicServer(answer) {
+		t.isAtomic.Store(true)
 	}
+}
+
+// atomicServers begin the Server headers of Amazon's S3, "tamp store", SeaweedFS and Google Cloud Storage.
+// Any other name may be that of a proxy in front of MinIO.
+var atomicServers = []string{"AmazonS3", "VERSITYGW", "SeaweedFS", "UploadServer"}
+
+func namesAtomicServer(answer *http.Response) bool {
+	server := answer.Header["Server"]
+	return len(server) > 0 && slices.ContainsFunc(atomicServers, func(name string) bool { return strings.HasPrefix(server[0], name) })
 }
 
 func (t *serverTraits) numbering() numbering {

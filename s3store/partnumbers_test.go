@@ -113,7 +113,8 @@ func TestAStoreThatRefusesGapsGetsNoMore(t *testing.T) {
 	for refusal, status := range map[string]int{"InvalidPartOrder": http.StatusBadRequest, "InternalError": http.StatusInternalServerError} {
 		server := &strictServer{refusal: refusal, status: status}
 		s := through(t, nil, server.serve)
-		if err := put(t.Context(), s, "a", data); err != nil || server.begun() != 2 {
+		// An internal error of a server with no name leaves doubt, so that upload must take another name.
+		if path, err := s.PutFresh(t.Context(), "a", bytes.NewReader(data), int64(len(data))); err != nil || (path == "a") != (status == http.StatusBadRequest) || server.begun() != 2 {
 			t.Fatalf("%s: %d uploads: %v", refusal, server.begun(), err)
 		}
 		// A part has no other number there, so the upload must take another name.

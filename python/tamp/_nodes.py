@@ -83,6 +83,8 @@ class Nodes:
         # Set once the cluster has shown a table with packs.
         self.has_packs = False
         self._headers = {"Content-Type": "application/json", "Tamp-Client": os.urandom(8).hex()}
+        # This package commits only what it has uploaded itself, and gives each try its own name.
+        self._headers["Tamp-Written-Once"] = "true"
         self._tls = None
         if credential:
             self._headers["Authorization"] = "Bearer " + _read_secret(credential)

@@ -50,6 +50,7 @@ type Service struct {
 	node         *node.Node
 	log          *slog.Logger
 	store        roster.Connection
+	copies       ownCopies
 	certificate  func() Certificate
 	founding     sync.Mutex
 	leads        leadsHint

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/door"
 	"github.com/quarrystone/tamp/internal/core/rules"
@@ -73,6 +75,7 @@ func (s *Service) Batch(ctx context.Context, req *tampv1.BatchRequest) (*tampv1.
 	if len(lost) > 0 && (!req.Partial || len(lost) == len(req.Calls)) {
 		return nil, errLost(lost[0].Shard)
 	}
+	others = s.withBatchCopies(ctx, req, others, answers)
 	// Leases are taken in steps, for as long as there is room for their answers.
 	room := maxBatchAnswerBytes - (len(req.Calls)-len(leases))*maxBatchReasonBytes // They are not all known yet.
 	for leaseBytes := usualLeaseBytes; len(others)+len(leases) > 0 && room >= minLeasesPerStep*leaseBytes; {
@@ -96,6 +99,23 @@ func (s *Service) Batch(ctx context.Context, req *tampv1.BatchRequest) (*tampv1.
 		cutReason(answer)
 	}
 	return &tampv1.BatchResponse{Answers: answers}, nil
+}
+
+// withBatchCopies is withCopies for those of a batch's calls that need it. It leaves out the calls that it has answered.
+func (s *Service) withBatchCopies(ctx context.Context, req *tampv1.BatchRequest, calls []door.Call, answers []*tampv1.Answer) []door.Call {
+	var group errgroup.Group
+	group.SetLimit(copiesAtOnce)
+	target := s.storeForCopies()
+	for i, call := range calls {
+		if commit := req.Calls[call.ID].GetCommit(); target.needsCopies(ctx, commit) {
+			group.Go(func() error {
+				calls[i], answers[call.ID] = s.withCopies(ctx, target, call, commit)
+				return nil
+			})
+		}
+	}
+	_ = group.Wait() // Each call has its own answer.
+	return slices.DeleteFunc(calls, func(call door.Call) bool { return answers[call.ID] != nil })
 }
 
 func noRoomForLease() *tampv1.Answer {

@@ -64,11 +64,17 @@ func (s *Service) call(ctx context.Context, c *tampv1.Call) (*tampv1.Answer, err
 		return nil, errLost(call.Shard)
 	}
 	change := s.recordCommit(ctx, c)
-	outcomes, err := s.exchange(ctx, ownerOf(ctx), []door.Call{call})
-	if err != nil {
-		return nil, err
+	var answer *tampv1.Answer
+	if target := s.storeForCopies(); target.needsCopies(ctx, c.GetCommit()) {
+		call, answer = s.withCopies(ctx, target, call, c.GetCommit())
 	}
-	answer := door.AnswerOf(outcomes[0], new(catalog.InputEncoder))
+	if answer == nil {
+		outcomes, err := s.exchange(ctx, ownerOf(ctx), []door.Call{call})
+		if err != nil {
+			return nil, err
+		}
+		answer = door.AnswerOf(outcomes[0], new(catalog.InputEncoder))
+	}
 	change.Answered(answer.Verdict, answer.Refusal)
 	if answer.Refusal != nil {
 		return answer, statusOfRefusal(answer.Refusal)

@@ -151,11 +151,14 @@ type request struct {
 	session uint64
 	calls   []checkedCall
 	refused []*tampv1.Answer
+	target  *copyTarget
 }
 
 type checkedCall struct {
 	door.Call
 	weight
+	// toCopy is set for a commit whose files must be copied first.
+	toCopy *tampv1.CommitRequest
 }
 
 // receive waits for a request, and checks and routes its calls.
@@ -164,7 +167,7 @@ func (se *session) receive() (req request, err error) {
 		return req, err
 	}
 	clear(se.checked)
-	req.calls = se.checked[:0]
+	req.calls, req.target = se.checked[:0], se.service.storeForCopies()
 	req.session, err = se.encoded.Each(func(c *tampv1.Call, bytes int) error {
 		if len(req.calls)+len(req.refused) == maxRequestCalls {
 			return fmt.Errorf("a request has more than %d calls, which is the limit; send them in several", maxRequestCalls)
@@ -174,7 +177,16 @@ func (se *session) receive() (req request, err error) {
 		} else {
 			w := weightOf(c, call.Command, bytes)
 			w.change = se.service.recordCommit(se.stream.Context(), c)
-			req.calls = append(req.calls, checkedCall{call, w})
+			checked := checkedCall{Call: call, weight: w}
+			if req.target.needsCopies(se.stream.Context(), c.GetCommit()) {
+				// Even a clone would share its strings with the stream's buffer.
+				encoded, _ := c.GetCommit().MarshalVT() // Generated encoders do not fail.
+				checked.toCopy = &tampv1.CommitRequest{}
+				if err := checked.toCopy.UnmarshalVT(encoded); err != nil {
+					return err
+				}
+			}
+			req.calls = append(req.calls, checked)
 		}
 		return nil
 	})
@@ -202,6 +214,8 @@ func (se *session) submit(req request) error {
 	for _, call := range req.calls {
 		if refusal := se.admit(call.ID, call.weight); refusal != nil {
 			refused = append(refused, &tampv1.Answer{Id: call.ID, Refusal: refusal})
+		} else if call.toCopy != nil {
+			go se.submitCopies(req.target, call)
 		} else {
 			admitted = append(admitted, call.Call)
 		}
@@ -229,6 +243,22 @@ func (se *session) submit(req request) error {
 		se.mu.Unlock()
 	}
 	return nil
+}
+
+// submitCopies holds up none of the session's other calls while a commit's files are copied.
+func (se *session) submitCopies(target *copyTarget, commit checkedCall) {
+	call, answer := se.service.withCopies(se.stream.Context(), target, commit.Call, commit.toCopy)
+	if answer == nil {
+		se.door.Submit([]door.Call{call})
+		return
+	}
+	answer.Id = call.ID
+	se.mu.Lock()
+	change := se.finish(call.ID)
+	se.queued.refused = append(se.queued.refused, answer)
+	se.mu.Unlock()
+	change.Answered(answer.Verdict, answer.Refusal)
+	signal(se.work)
 }
 
 // admit needs the lock.

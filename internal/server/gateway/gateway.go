@@ -46,7 +46,8 @@ func New(conn grpc.ClientConnInterface) (http.Handler, error) {
 }
 
 func ownHeaders(name string) (string, bool) {
-	return name, strings.EqualFold(name, tampv1.ClusterHeader) || strings.EqualFold(name, tampv1.ClientHeader) || strings.EqualFold(name, intake.RequestHeader)
+	return name, strings.EqualFold(name, tampv1.ClusterHeader) || strings.EqualFold(name, tampv1.ClientHeader) || strings.EqualFold(name, intake.RequestHeader) ||
+		strings.EqualFold(name, tampv1.WrittenOnceHeader)
 }
 
 func noHeader(string) (string, bool) { return "", false }

@@ -14,6 +14,10 @@ const ClusterHeader = "tamp-cluster"
 // credentials divides its limit on leases between clients, and tells them apart by this, or else by their addresses.
 const ClientHeader = "tamp-client"
 
+// WrittenOnceHeader is an optional HTTP header. With the value "true", it stands for WrittenOnce in each of the request's commits.
+// Unlike that field, it can be sent to the sixth release too.
+const WrittenOnceHeader = "tamp-written-once"
+
 // MoveHeader is an optional gRPC header with any text that is unique to one call that moves the store.
 // A try that repeats it is spared the checks that its node has made for the others.
 const MoveHeader = "tamp-move"

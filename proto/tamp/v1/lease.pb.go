@@ -1196,7 +1196,11 @@ type CommitRequest struct {
 	Shares []*Share `protobuf:"bytes,10,rep,name=shares,proto3" json:"shares,omitempty"`
 	// For a job with divide_into: fewer keys than that, rising, each above the slice's from_key and below its before_key.
 	// Each begins a new part. There may be none, if the rows cannot be divided.
-	DividingKeys  [][]byte `protobuf:"bytes,11,rep,name=dividing_keys,json=dividingKeys,proto3" json:"dividing_keys,omitempty"`
+	DividingKeys [][]byte `protobuf:"bytes,11,rep,name=dividing_keys,json=dividingKeys,proto3" json:"dividing_keys,omitempty"`
+	// For an ingest: the store has answered every write to its files' paths, so none can still be under way. That is so if the writer's
+	// S3 client repeats no request, and each try has its own path. Without this, in a store that may not replace objects atomically,
+	// the node has the store copy the files, and commits the copies. Over HTTP, the header Tamp-Written-Once says the same.
+	WrittenOnce   bool `protobuf:"varint,12,opt,name=written_once,json=writtenOnce,proto3" json:"written_once,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1334,6 +1338,13 @@ func (x *CommitRequest) GetDividingKeys() [][]byte {
 		return x.DividingKeys
 	}
 	return nil
+}
+
+func (x *CommitRequest) GetWrittenOnce() bool {
+	if x != nil {
+		return x.WrittenOnce
+	}
+	return false
 }
 
 // Some cells, as a writer read them in one listing without a key filter. A commit with this succeeds only if
@@ -1935,7 +1946,7 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\adeleted\x18\x05 \x01(\x04R\adeleted\x12\x16\n" +
 	"\x06folded\x18\x06 \x01(\x04R\x06folded\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12#\n" +
-	"\rcolumn_digest\x18\x04 \x01(\x06R\fcolumnDigest\"\xdb\x04\n" +
+	"\rcolumn_digest\x18\x04 \x01(\x06R\fcolumnDigest\"\xfe\x04\n" +
 	"\rCommitRequest\x12$\n" +
 	"\x05token\x18\x01 \x01(\v2\x0e.tamp.v1.TokenR\x05token\x12 \n" +
 	"\x04runs\x18\x02 \x03(\v2\f.tamp.v1.RunR\x04runs\x12$\n" +
@@ -1953,7 +1964,8 @@ const file_proto_tamp_v1_lease_proto_rawDesc = "" +
 	"\fread_version\x18\xee\x05 \x01(\x04H\x00R\vreadVersion\x88\x01\x01\x12&\n" +
 	"\x06shares\x18\n" +
 	" \x03(\v2\x0e.tamp.v1.ShareR\x06shares\x12#\n" +
-	"\rdividing_keys\x18\v \x03(\fR\fdividingKeysB\x0f\n" +
+	"\rdividing_keys\x18\v \x03(\fR\fdividingKeys\x12!\n" +
+	"\fwritten_once\x18\f \x01(\bR\vwrittenOnceB\x0f\n" +
 	"\r_read_version\"\xb5\x02\n" +
 	"\vReplacement\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\x04R\atableId\x12 \n" +

@@ -823,6 +823,16 @@ func (m *CommitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.WrittenOnce {
+		i--
+		if m.WrittenOnce {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if len(m.DividingKeys) > 0 {
 		for iNdEx := len(m.DividingKeys) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.DividingKeys[iNdEx])
@@ -1742,6 +1752,9 @@ func (m *CommitRequest) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.WrittenOnce {
+		n += 2
 	}
 	if m.Rebuild != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Rebuild))
@@ -4120,6 +4133,26 @@ func (m *CommitRequest) UnmarshalVT(dAtA []byte) error {
 			m.DividingKeys = append(m.DividingKeys, make([]byte, postIndex-iNdEx))
 			copy(m.DividingKeys[len(m.DividingKeys)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WrittenOnce", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WrittenOnce = bool(v != 0)
 		case 640:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Rebuild", wireType)
