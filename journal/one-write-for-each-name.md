@@ -89,10 +89,10 @@ pyarrow 25 seemed not to repeat a write, even on a connection that it had used b
 - Putting back an exact copy of a file, and mending a piece of a checkpoint, write only over an object that is already damaged or missing. If that is cut off, nothing more is lost.
 - The first writer of a note also makes one try at its plain name, for members of level 4. The note stands without it.
 - The marks of the third release's backups, and the migration's last stamp, each have a second object with a random ending, which this release reads. Earlier releases read exactly one name. If that is not listed, a repeated step must either write it again or leave them with no mark, and it writes it.
-- A plain `Put` is repeated after the 5xx of a store other than MinIO, since its caller has chosen the name and may have no other. Failing on every store was tried, and would have had programs that follow the last release's manual fail at each of Amazon's routine internal errors. MinIO is known by its name or, behind a proxy, by a header that it always sends.
-- A writer's own S3 client repeats by its own rules. So does a Python filesystem of an unknown kind, and if that alone has the keys, Python refuses the upload, unless the server says that it is Amazon's or `tamp store`'s. For the former, only a copy by the coordinator could help, which would put a request to the store into each commit.
+- A plain `Put` is repeated after the 5xx of a server that is known to be atomic, since its caller has chosen the name and may have no other. Failing on every store was tried, and would have had programs that follow the last release's manual fail at each of Amazon's routine internal errors. Failing only where MinIO was recognized missed one behind a proxy that hides its headers.
+- A writer's own S3 client repeats by its own rules, so [the coordinator commits a copy](#a-writers-own-client). So does a Python filesystem of an unknown kind, and if that alone has the keys, Python refuses the upload, unless the server says that it is Amazon's or `tamp store`'s.
 
-## Why Tamp cannot protect a writer's own client
+## A writer's own client
 
 Say that a writer's PUT of `a7-0.sst` times out, that its client sends it again and hears success, and that the writer commits. The first request may still be waiting inside the store.
 
@@ -101,11 +101,21 @@ Say that a writer's PUT of `a7-0.sst` times out, that its client sends it again 
 | Read the file before the acknowledgement | No proof. The file is sound until the first request lands, which may be after any check. No S3 call lists or cancels a PUT that is under way. |
 | Refuse a file that was written twice | Tamp cannot tell. Both writes have the same bytes, and the store shows only the last. |
 | Have writers send `If-None-Match: *` | Worse. On four drives, 600 writes were cut off near their commit and then repeated. With the header, 343 repeats heard that the object exists, and 24 objects could not be read. Without it, every repeat succeeded, and all 600 could. |
-| Commit a copy that the coordinator has the store make | This would work, since nobody else writes the copy's name. But a coordinator cannot tell which writers need it. Each commit would wait for a request for each file, and would fail while only workers reach the store. Tamp's own workers and Python package make such a copy themselves, where they can. |
+| Commit a copy that the coordinator has the store make | Chosen, since nobody else writes the copy's name. It was first rejected because each commit would wait for the store. But a commit can say that it needs no copy, and an atomic store never does. |
 
 That trial also sent each of 600 writes again after its answer, and cut the repeat off. It destroyed no object with or without the header, or with versioning, so it does not show whether either helps in that order.
 
-So the loss cannot be prevented cheaply, but it is caught before it spreads. A merge that cannot read the file deletes nothing, and status names the run. If the commit replaced other files, the collector keeps those until it has read the new ones, after the delete delay. `tamp verify` names the file, and a producer's replay [takes its place](rebuilding-lost-outputs.md).
+A resend of such a commit makes other copies, and must still hear that it has committed. Three ways were weighed:
+
+| Option | Outcome |
+| --- | --- |
+| Derive the copy's name from the original's | Not built. A resend would write that name a second time, which is the fault itself. |
+| Log the original names too, and have the catalog compare those | Not built. It needs a level, so nothing would be protected until an upgrade had been finished. |
+| Give the result the fingerprint of the one that the writer sent | Chosen. The catalog only compares fingerprints, so it needs no change. |
+
+The node renews the lease before it copies. That shows that the caller owns it, and spares a resend the copy of an original that has since been swept. If an original is missing, the node ends the lease before it says so, since an earlier try may still be on its way to the shard.
+
+The sixth release's client says nothing, so all its plain files are copied. In one run each of its `tamp-lab bench burst --store minio --jobs 600`, on three busy cores, that halved the rate: 12.6 jobs a second against 25.7.
 
 ## Cost
 

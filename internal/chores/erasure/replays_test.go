@@ -155,3 +155,24 @@ func TestKnownBugAReplayThatWasUploadedAndNeverCommittedStaysInAPack(t *testing.
 		known.Bug(p.T, wrong)
 	})
 }
+
+func TestKnownBugAPausedTableKeepsAnothersDeletionFromBeingErased(t *testing.T) {
+	afterErasure(t, func(p producer) {
+		paused := p.Table("paused")
+		for paused.Shard != p.Table("t").Shard {
+			paused = p.Table(paused.Name + "x")
+		}
+		p.create(&tampv1.TableSpec{Name: paused.Name, Packs: tampv1.Packs_PACKS_ON})
+		pause := &tampv1.AlterTableRequest{Table: paused.Name, Id: paused.Info().Id, Revision: paused.Info().Revision, DeletingPaused: new(true)}
+		paused.Do(&wire.Command{Op: &wire.Command_AlterTable{AlterTable: pause}})
+		p.sendPacked(1, true) // The paused table has no file in this pack.
+		p.Table(p.other).Drop()
+		var wrong error
+		if time.Sleep(10 * time.Minute); !p.isErased() {
+			if wrong = errors.New(p.deletion().KeptBy); !strings.Contains(wrong.Error(), "pack") {
+				p.Fatal(wrong)
+			}
+		}
+		known.Bug(p.T, wrong)
+	})
+}
