@@ -147,6 +147,17 @@ def write(root: Path) -> None:
             "trace": pa.array([rng.randbytes(16).hex() for _ in rows]),
         }
         pq.write_table(pa.table(columns), path, compression="zstd", use_dictionary=False)
+    # Numbers that repeat get frames from a search of Tamp's own.
+    for file, path in enumerate(case("pyarrow-repeating-numbers", "id")):
+        rows = range(40_000)
+        columns = {
+            "id": pa.array([3 * row + file for row in rows]),
+            "amount": pa.array([round(rng.lognormvariate(3, 1), 2) for _ in rows]),
+            "reading": pa.array([maybe(lambda: round(rng.gauss(20, 3), 1)) for _ in rows]),
+            "mostly_zero": pa.array([rng.random() if rng.random() < 0.1 else 0.0 for _ in rows]),
+            "step": pa.array([row % 1200 * 15_000 for row in rows]),
+        }
+        pq.write_table(pa.table(columns), path, compression="zstd", use_dictionary=False)
     # These get codes in whole bytes, a dictionary for a time that had none, small pages, and levels as repeats alone.
     for file, path in enumerate(case("pyarrow-rounds", "at series")):
         rows = range(file * 60_000, (file + 1) * 60_000)
@@ -262,7 +273,8 @@ def check(folder: Path) -> None:
     # DuckDB cannot read all of this case's inputs.
     assert folder.name == "pyarrow-encodings" or before.aggregate(row).fetchall() == after.aggregate(row).fetchall()
 
-    assert folder.name != "pyarrow-rounds" or pl.read_parquet(outputs[0]).equals(pl.DataFrame(want))
+    if folder.name in ("pyarrow-rounds", "pyarrow-repeating-numbers"):
+        assert pl.read_parquet(outputs[0]).equals(pl.DataFrame(want))
 
     # Statistics that are wrong would make readers skip rows.
     metadata = pq.ParquetFile(outputs[0]).metadata
