@@ -132,10 +132,11 @@ func (p *pass) hasUnusedEntry(in *input, leaf *node) (bool, error) {
 			unused[xxhash.Sum64(entry)] = true
 		}
 	}
-	err := p.visit(in, leaf, func(v *column.Vector) {
+	err := p.visitWhile(in, leaf, func(v *column.Vector) bool {
 		for _, text := range v.Texts {
 			delete(unused, text.Hash)
 		}
+		return len(unused) > 0
 	})
 	return err == nil && len(unused) > 0, err
 }

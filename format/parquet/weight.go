@@ -150,6 +150,14 @@ func (p *pass) scaleOf(in *input, leaf *node) (s scale, _ error) {
 
 // visit reads all of one leaf of a file, some whole rows at a time.
 func (p *pass) visit(in *input, leaf *node, each func(*column.Vector)) error {
+	return p.visitWhile(in, leaf, func(v *column.Vector) bool {
+		each(v)
+		return true
+	})
+}
+
+// visitWhile is visit, but stops once each has returned false.
+func (p *pass) visitWhile(in *input, leaf *node, each func(*column.Vector) bool) error {
 	if source := newAdapter(in.schema, leaf).source; p.reserve != nil && source != nil {
 		costs, err := in.surveyLeaf(source)
 		if err != nil {
@@ -174,7 +182,9 @@ func (p *pass) visit(in *input, leaf *node, each func(*column.Vector)) error {
 		if p.progress != nil {
 			p.progress()
 		}
-		each(&v)
+		if !each(&v) {
+			break
+		}
 	}
 	return nil
 }
