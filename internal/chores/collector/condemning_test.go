@@ -3,6 +3,8 @@ package collector
 import (
 	"testing"
 	"time"
+
+	"github.com/quarrystone/tamp/internal/core/catalog"
 )
 
 func TestOnlyTheEndOfABurstAsksForALink(t *testing.T) {
@@ -22,6 +24,21 @@ func TestOnlyTheEndOfABurstAsksForALink(t *testing.T) {
 		}
 		if short := linksAfterJobs(50 * time.Millisecond); short != 1 {
 			w.Errorf("a short burst asked for %d links, not 1", short)
+		}
+	})
+}
+
+func TestTheLastGarbageOfABurstGoesJustAfterItFallsDue(t *testing.T) {
+	inWorld(t, func(w *world) {
+		// Each burst ends at another point of the chores' rests.
+		for jobs := 20; jobs < 30; jobs++ {
+			for range jobs {
+				time.Sleep(70 * time.Millisecond)
+				w.ingest("t", 2)
+				w.merge("t")
+			}
+			time.Sleep(deleteDelay + catalog.MaxClockLeadMs*time.Millisecond + 200*time.Millisecond)
+			w.wantGarbage("t", 0, 0)
 		}
 	})
 }
