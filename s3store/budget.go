@@ -15,8 +15,8 @@ import (
 // and only so many are sent at once. All other requests go straight to the store. budgetlimit.go says how many that is.
 // See journal/one-budget-for-the-background.md.
 
-// Requests without a Share are reads and listings, which end soon and need no more places than this.
-const mostUnshared = 256
+// Reads and listings end soon, and need no more places than this.
+const mostReads = 256
 
 type (
 	backgroundKey struct{}
@@ -48,9 +48,10 @@ func WithShare(ctx context.Context, share *Share) context.Context {
 	return context.WithValue(ctx, shareKey{}, share)
 }
 
-// A claim is the requests of one Share, or of none, that are in flight or waiting.
+// A claim is the deletes, or the other requests, of one Share or of none, that are in flight or waiting.
 type claim struct {
 	share    *Share
+	deletes  bool
 	inFlight int
 	waiting  []waiter
 }
@@ -62,24 +63,28 @@ type waiter struct {
 
 // A budget admits background requests. The zero budget is ready for use.
 type budget struct {
-	mu       sync.Mutex
-	limit    budgetLimit
-	inFlight int
-	claims   []*claim
-	arrivals uint64
-	usedAt   time.Time
+	mu    sync.Mutex
+	limit budgetLimit
+	// deleting counts those in flight that delete.
+	inFlight, deleting int
+	claims             []*claim
+	arrivals           uint64
+	usedAt, deletedAt  time.Time
 }
 
 // enter returns when a request may be sent, and reports whether that took any time. Unless it fails, leave must follow.
-func (b *budget) enter(ctx context.Context) (_ *claim, waited bool, err error) {
+func (b *budget) enter(ctx context.Context, deletes bool) (_ *claim, waited bool, err error) {
 	share, _ := ctx.Value(shareKey{}).(*Share)
 	b.mu.Lock()
 	if b.inFlight == 0 && time.Since(b.usedAt) > budgetRest {
 		b.limit.reset()
 	}
-	c := b.claimOf(share)
+	if b.deletesHaveRested() {
+		b.limit.deletePlaces = firstDeletes
+	}
+	c := b.claimOf(share, deletes)
 	if len(c.waiting) == 0 && b.hasPlaceFor(c) {
-		b.inFlight, c.inFlight = b.inFlight+1, c.inFlight+1
+		b.count(c, 1)
 		b.mu.Unlock()
 		return c, false, nil
 	}
@@ -97,7 +102,7 @@ func (b *budget) enter(ctx context.Context) (_ *claim, waited bool, err error) {
 	if i := slices.Index(c.waiting, w); i >= 0 {
 		c.waiting = slices.Delete(c.waiting, i, i+1)
 	} else {
-		b.inFlight, c.inFlight = b.inFlight-1, c.inFlight-1
+		b.count(c, -1)
 	}
 	b.passOn()
 	return nil, true, ctx.Err()
@@ -106,29 +111,56 @@ func (b *budget) enter(ctx context.Context) (_ *claim, waited bool, err error) {
 func (b *budget) leave(c *claim) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.inFlight, c.inFlight, b.usedAt = b.inFlight-1, c.inFlight-1, time.Now()
+	if b.usedAt = time.Now(); c.deletes {
+		b.deletedAt = b.usedAt
+		if b.deleting >= int(b.limit.deletePlaces) && slices.ContainsFunc(b.claims, func(c *claim) bool { return c.deletes && len(c.waiting) > 0 }) {
+			b.limit.noteDelete(b.usedAt)
+		}
+	}
+	b.count(c, -1)
 	b.passOn()
 }
 
-func (b *budget) claimOf(share *Share) *claim {
+func (b *budget) deletesHaveRested() bool {
+	return b.deleting == 0 && time.Since(b.deletedAt) > deletesRest
+}
+
+// isNewToDeletes reports whether what the store showed of background deletes is too old to go by.
+func (b *budget) isNewToDeletes() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.deletesHaveRested()
+}
+
+func (b *budget) count(c *claim, requests int) {
+	if b.inFlight, c.inFlight = b.inFlight+requests, c.inFlight+requests; c.deletes {
+		b.deleting += requests
+	}
+}
+
+func (b *budget) claimOf(share *Share, deletes bool) *claim {
 	for _, c := range b.claims {
-		if c.share == share {
+		if c.share == share && c.deletes == deletes {
 			return c
 		}
 	}
-	b.claims = append(b.claims, &claim{share: share})
+	b.claims = append(b.claims, &claim{share: share, deletes: deletes})
 	return b.claims[len(b.claims)-1]
 }
 
 func (b *budget) hasPlaceFor(c *claim) bool {
-	return b.inFlight < int(b.limit.places) && (c.share != nil || c.inFlight < mostUnshared)
+	if c.deletes {
+		return b.inFlight < int(b.limit.places) && b.deleting < int(b.limit.deletePlaces)
+	}
+	return b.inFlight < int(b.limit.places) && b.inFlight-b.deleting < mostReads
 }
 
 // passOn gives out the free places.
 func (b *budget) passOn() {
 	for c := b.neediest(); c != nil; c = b.neediest() {
 		close(c.waiting[0].turn)
-		c.waiting, c.inFlight, b.inFlight = c.waiting[1:], c.inFlight+1, b.inFlight+1
+		c.waiting = c.waiting[1:]
+		b.count(c, 1)
 	}
 	b.claims = slices.DeleteFunc(b.claims, func(c *claim) bool { return c.inFlight+len(c.waiting) == 0 })
 }
@@ -164,22 +196,24 @@ func (b *budget) noteRead(kind readKind, sent time.Time, answered bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	isFull := b.inFlight >= int(b.limit.places) && slices.ContainsFunc(b.claims, func(c *claim) bool { return len(c.waiting) > 0 })
-	b.limit.note(kind, sent, answered, isFull)
+	b.limit.note(kind, sent, answered, isFull, b.deleting)
 	b.passOn()
 }
 
-// readTime returns what a read or a look has lately taken, or 0.
-func (b *budget) readTime() time.Duration {
+// pressure returns what a read or a look has lately taken, or 0. isUnsure says that the store is not known to take the
+// background deletes that it may get next: even a few delay it, or their number is surging.
+func (b *budget) pressure() (readTime time.Duration, isUnsure bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.limit.lately(time.Now())
+	isSurging := b.limit.deletesSurge && b.deleting >= int(b.limit.deletePlaces)
+	return b.limit.lately(time.Now()), isSurging || b.limit.deletePlaces < 2*firstDeletes
 }
 
 // admit waits for a background request's turn. The caller must call leave once the request has ended, unless admit fails.
-func (s *Store) admit(ctx context.Context) (leave func(), waited bool, err error) {
+func (s *Store) admit(ctx context.Context, l lane) (leave func(), waited bool, err error) {
 	if !isBackground(ctx) {
 		return func() {}, false, nil
 	}
-	c, waited, err := s.background.enter(ctx)
+	c, waited, err := s.background.enter(ctx, l == deletes)
 	return func() { s.background.leave(c) }, waited, err
 }

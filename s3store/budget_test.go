@@ -83,6 +83,8 @@ func TestBackgroundReadsFillAStoreButNotItsQueue(t *testing.T) {
 		{"50 a second", 1, 20 * time.Millisecond, 3},
 		{"50 a second, and new to two nodes", 1, 20 * time.Millisecond, 1},
 		{"200 a second, and new to two nodes", 4, 20 * time.Millisecond, 1},
+		{"50 a second, and new to every node", 1, 20 * time.Millisecond, 0},
+		{"200 a second, and new to every node", 4, 20 * time.Millisecond, 0},
 		{"distant", 600, 600 * time.Millisecond, 3},
 		{"quick", 400, 100 * time.Millisecond, 3},
 		{"distant, and new to every node", 600, 600 * time.Millisecond, 0},
@@ -102,7 +104,7 @@ func TestADeleteThatWaitedForTheBudgetIsCheckedAgain(t *testing.T) {
 		var checks atomic.Int64
 		ctx := BeforeRetry(InBackground(t.Context()), func() error { checks.Add(1); return nil })
 		var requests sync.WaitGroup
-		for range firstBudget + 3 {
+		for range firstDeletes + 3 {
 			requests.Go(func() {
 				_ = s.do(ctx, call{lane: deletes}, func(context.Context) error { time.Sleep(time.Second); return nil })
 			})

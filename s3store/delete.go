@@ -30,6 +30,10 @@ func DeletingAtLeast(ctx context.Context, keysPerSecond float64) context.Context
 // absent object succeeds.
 func (s *Store) Delete(ctx context.Context, paths []string) (failed map[string]error) {
 	failed = map[string]error{}
+	if isBackground(ctx) && s.background.isNewToDeletes() {
+		s.batchSizer.set(firstBatchKeys)
+		s.batchSizer.observed.Store(false)
+	}
 	// Once the store has failed a whole batch, the others are not tried.
 	var down error
 	follows := false
@@ -62,9 +66,9 @@ func (s *Store) deleteBatch(ctx context.Context, pending map[string]bool, failed
 	pace.setLeast(least)
 	c := call{verb: "deleting", path: paths[0], lane: deletes, pace: pace, follows: follows}
 	var part []string
-	choose := func() int {
+	choose := func(most int) int {
 		paths = slices.DeleteFunc(paths, func(path string) bool { return !pending[path] })
-		part = paths[:min(len(paths), pace.batchKeys(), s.batchSizer.keys())]
+		part = paths[:min(len(paths), most, pace.batchKeys(), s.batchSizer.keys())]
 		return len(part)
 	}
 	for fits := !slices.ContainsFunc(paths, unfitForXML); fits && len(pending) > 0 && !s.noBatchDelete.Load(); c.follows = true {
@@ -74,9 +78,9 @@ func (s *Store) deleteBatch(ctx context.Context, pending map[string]bool, failed
 			began := time.Now()
 			err := s.deleteTogether(ctx, part, pending, failed)
 			if err == nil {
-				s.noteBatch(len(part), time.Since(began))
+				s.noteBatch(ctx, len(part), time.Since(began))
 			} else if errors.Is(ctx.Err(), context.DeadlineExceeded) && time.Since(began) > s.timeout/2 {
-				s.noteBatch(len(part), s.timeout)
+				s.noteBatch(ctx, len(part), s.timeout)
 			}
 			if unsupported(err) {
 				s.noBatchDelete.Store(true)

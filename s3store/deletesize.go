@@ -15,9 +15,8 @@ const (
 	leastBatchKeys      = 8
 	// Until a server has shown its speed, a batch has this many keys. A whole page could take the time limit and then be sent again.
 	firstBatchKeys = 16
-	// A store that takes each key in turn does more only if it gets more batches at once. So a batch should take only this long,
-	// or so many times as long as a read. The latter keeps batches whole where it is each request that is slow, and not each key.
-	briefBatch, readsPerBatch = 2 * time.Second, 6
+	// A store that takes each key in turn does more only if it gets more batches at once. So a batch's keys should take only this long.
+	briefBatch = 2 * time.Second
 	// If that leaves it fewer keys than this, it should take half as long, so that one caller's few thousand keys make hundreds of batches.
 	fewBatchKeys = 128
 	// So many shortened batches of one Store may be in flight. The budget bounds those in the background.
@@ -38,27 +37,31 @@ func (b *batchSizer) keys() int { return PageSize - int(b.fewer.Load()) }
 
 // observe adjusts the size after a batch of n keys took so long. A batch that met the time limit would have taken longer.
 func (b *batchSizer) observe(n int, took, timeout time.Duration) {
-	b.aimAt(timeout/batchShareOfTimeout, n, took, timeout)
+	b.aimAt(timeout/batchShareOfTimeout, n, took, 0, timeout)
 }
 
 // noteBatch takes the time of a batch of deletes.
-func (s *Store) noteBatch(n int, took time.Duration) {
-	brief := briefBatch
+func (s *Store) noteBatch(ctx context.Context, n int, took time.Duration) {
+	readTime, isUnsure := s.background.pressure()
+	target := min(briefBatch, s.timeout/batchShareOfTimeout)
 	if s.batchSizer.keys() < fewBatchKeys {
-		brief /= 2
+		target /= 2
 	}
-	target := min(max(brief, readsPerBatch*s.background.readTime()), s.timeout/batchShareOfTimeout)
-	s.batchSizer.aimAt(target, n, took, s.timeout)
+	if isUnsure && isBackground(ctx) {
+		target /= 3
+	}
+	s.batchSizer.aimAt(target, n, took, readTime, s.timeout)
 }
 
-func (b *batchSizer) aimAt(target time.Duration, n int, took, timeout time.Duration) {
+// aimAt leaves out the overhead, which is what any request has lately taken, since shorter batches would not save it.
+func (b *batchSizer) aimAt(target time.Duration, n int, took, overhead, timeout time.Duration) {
 	keys := b.keys()
-	switch {
+	switch own := took - overhead; {
 	case took >= timeout:
 		keys = min(keys, n/batchShareOfTimeout/2)
-	case took > target:
-		keys = min(keys, int(time.Duration(n)*target/took))
-	case took < target/2:
+	case own > target:
+		keys = min(keys, int(time.Duration(n)*target/own))
+	case own < target/2:
 		keys = max(keys, 2*n, int(min(time.Duration(n)*target/2/max(took, 1), PageSize)))
 	}
 	b.set(keys)

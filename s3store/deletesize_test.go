@@ -1,6 +1,7 @@
 package s3store
 
 import (
+	"context"
 	"encoding/xml"
 	"fmt"
 	"net/http"
@@ -50,4 +51,58 @@ func TestAServerThatIsSlowForEachKeyGetsShorterBatches(t *testing.T) {
 			t.Errorf("five pages took %d requests, once the server was quick again", sent)
 		}
 	})
+}
+
+// Each request holds one of the store's disks, a batch for all its keys. Three nodes each want eight pages deleted at once.
+func TestBackgroundDeletesFillAStoreThatIsSlowForEachKeyButNotItsQueue(t *testing.T) {
+	t.Parallel()
+	const perKey, seconds = 10 * time.Millisecond, 15
+	for _, count := range []int{2, 16} {
+		synctest.Test(t, func(t *testing.T) {
+			disks := make(chan struct{}, count)
+			var deleted atomic.Int64
+			serve := func(w http.ResponseWriter, r *http.Request) {
+				var batch struct{ Object []struct{ Key string } }
+				if r.Method == http.MethodHead {
+					w.Header().Set("Content-Length", "0")
+				} else {
+					_ = xml.NewDecoder(r.Body).Decode(&batch)
+				}
+				disks <- struct{}{}
+				sleep(r.Context(), 5*time.Millisecond+perKey*time.Duration(len(batch.Object)))
+				<-disks
+				deleted.Add(int64(len(batch.Object)))
+				if r.Method == http.MethodPost {
+					_ = xml.NewEncoder(w).Encode(struct {
+						XMLName xml.Name `xml:"DeleteResult"`
+						Deleted any
+					}{Deleted: batch.Object})
+				}
+			}
+			var page []string
+			for i := range PageSize {
+				page = append(page, fmt.Sprint("root/", i))
+			}
+			look := func(ctx context.Context, s *Store) error {
+				_, err := s.Stat(ctx, "root/link")
+				return err
+			}
+			for range 3 {
+				s := openInProcess(t, serve)
+				defer repeat(t, 8, func(ctx context.Context) error {
+					return s.Delete(BeforeRetry(InBackground(ctx), func() error { return look(ctx, s) }), page)[page[0]]
+				})()
+			}
+			other := openInProcess(t, serve)
+			for end := time.Now().Add(seconds * time.Second); time.Now().Before(end); time.Sleep(time.Second / 4) {
+				began := time.Now()
+				if err := look(t.Context(), other); err != nil || time.Since(began) > 8*time.Second {
+					t.Errorf("with %d disks, a look took %v: %v", count, time.Since(began), err)
+				}
+			}
+			if most := int64(count) * int64(seconds*time.Second/perKey); deleted.Load() < most*2/3 {
+				t.Errorf("%d disks deleted %d keys, and could have deleted %d", count, deleted.Load(), most)
+			}
+		})
+	}
 }

@@ -183,7 +183,12 @@ func (p *pacer) noteAnswer(asked time.Time, refused float64) {
 		actual = p.rate
 	}
 	least := max(p.least, habits[p.lane].leastRate)
-	p.rate, p.cutAt = max(least, habits[p.lane].cut*actual), now
+	cutTo := habits[p.lane].cut * actual
+	if p.lane == deletes && p.rate == 0 {
+		// Whole pages show nothing of the store's limit, and dozens of shards may each be coming down from them.
+		cutTo = 0
+	}
+	p.rate, p.cutAt = max(least, cutTo), now
 	// Deletes give way to other processes' writes, so their own cuts are not meant to end the refusals.
 	if undoTo := p.refusals.noteCut(actual, p.rate, p.rate == least); p.lane == deletes {
 		p.refusals.forgetCuts()

@@ -205,3 +205,16 @@ func TestDeletesKeepTheLeastRateThatTheyAreGiven(t *testing.T) {
 		}
 	})
 }
+
+func TestTheFirstRefusalsOfWholePagesBringDeletesDownToTheirLeastRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := &pacer{lane: deletes, windowStart: time.Now()}
+		for p.setLeast(100); !p.isSlowed(); {
+			p.wait(t.Context(), PageSize)
+			p.noteAnswer(time.Now(), 1)
+		}
+		if p.rate != 100 {
+			t.Errorf("the rate is %v keys a second", p.rate)
+		}
+	})
+}

@@ -120,7 +120,7 @@ func (l *deleteLine) deleteAndReport(round *openRound, store *site, paths []stri
 	if store != nil {
 		// Deletes that always gave way would let garbage grow for as long as writers kept the store at its limit.
 		// So only a backlog does. Many of these tries are refused, which is why there are more.
-		ctx := s3store.WithShare(s3store.DeletingAtLeast(l.ctx, 2*round.mergedPerSecond()), &l.share)
+		ctx := s3store.WithShare(s3store.DeletingAtLeast(l.ctx, 2*l.merges.toKeepUpWith(round.Round)), &l.share)
 		undeleted, err = deletion{collector: l.collector, store: store, check: l.check, passed: l.pass}.all(ctx, paths)
 		if err != nil {
 			<-before // The earlier rounds may still end well.

@@ -119,22 +119,6 @@ func (r *Round) tables() []catalog.TableID {
 	return slices.Compact(tables)
 }
 
-// mergedPerSecond returns how fast merges made the round's files into garbage. One removal of a table shows no rate.
-func (r *Round) mergedPerSecond() (files float64) {
-	const leastSpanMs = 2000
-	for rest := r.removals; len(rest) > 0; {
-		merged, end := 0, 1
-		for ; end < len(rest) && rest[end].table == rest[0].table; end++ {
-			if rm := &rest[end]; len(rm.Outputs)+len(rm.Heirs())+len(rm.KeptCopies()) > 0 && !rm.Overwritten() {
-				merged += len(rm.Paths)
-			}
-		}
-		files += 1000 * float64(merged) / float64(max(rest[end-1].RemovedMs-rest[0].RemovedMs, leastSpanMs))
-		rest = rest[end:]
-	}
-	return files
-}
-
 // leaveOut gives up these tables' removals, of which nothing is then reported. A retry still reports whether they are sound.
 func (r *Round) leaveOut(tables map[catalog.TableID]bool) {
 	for i := range r.removals {

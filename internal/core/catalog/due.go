@@ -77,6 +77,11 @@ func (rd *Reader) AllGarbageDueInMs() int64 {
 	return max(rd.lastRemovalMs-rd.holds.dueBeforeMs(), 0)
 }
 
+// MergedInputs returns about how many files the shard's merges have ever replaced. It takes each job to have had one output.
+func (rd *Reader) MergedInputs() uint64 {
+	return rd.totals.GetRetiredFiles() + rd.totals.GetCommittedJobs()
+}
+
 // garbageBlocked reports whether a pause or a pin keeps the table's oldest garbage.
 func (t *Table) garbageBlocked() bool {
 	if pin, pinned := t.pins.Min(); pinned && !t.state.DeletingPaused {
