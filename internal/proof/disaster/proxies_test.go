@@ -242,6 +242,10 @@ func (r *rig) importBehind(c *client.Client, name string) {
 	must(r.t, err)
 	doubted, err := r.Client.GetTable(ctx, name)
 	must(r.t, err)
+	offsets, err := c.OffsetsInDoubt(ctx, "log", name)
+	if offset, listed := offsets[name]; err != nil || !listed || offset != 0 {
+		r.t.Errorf("the offsets in doubt are %v: %v", offsets, err)
+	}
 	heard = c.TrustOffsets(ctx, "", name)
 	table, err = r.Client.GetTable(ctx, name)
 	r.wantTruth("TrustOffsets", heard, true, err == nil && doubted.GetOffsetsInDoubt() && !table.GetOffsetsInDoubt())
