@@ -1,6 +1,9 @@
 package column
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math/bits"
+)
 
 // In a sparse column most rows have only the definition level 0. These methods pass the other rows and their places, and handle
 // the rest as runs, so that the cost follows the values. The leaf must be nullable, and not in a list.
@@ -29,6 +32,18 @@ func (r *Reader) decodeSparseLevels(data []byte, n int) bool {
 				levels, places = append(levels, byte(h.value)), append(places, int32(at+i))
 			}
 			at, h.repeats = at+repeats, 0
+			continue
+		}
+		if h.width == 1 {
+			packed, count := h.takePacked(64)
+			count = min(count, n-at)
+			// The page has padding, so a whole word can be loaded.
+			for word := binary.LittleEndian.Uint64(packed[:8]) & (1<<count - 1); word != 0; word &= word - 1 {
+				levels, places = append(levels, 1), append(places, int32(at+bits.TrailingZeros64(word)))
+			}
+			if at += count; len(places) > limit {
+				return false
+			}
 			continue
 		}
 		var eight [8]byte
