@@ -869,6 +869,7 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 - [The replay of a damaged file was swept](the-replay-of-a-damaged-file-was-swept.md)
 - [The safe defaults were a mark that could be lacked or lost](the-safe-defaults-were-a-mark-that-could-be-lacked-or-lost.md)
 - [Two files that outgrew a worker's disk were rewritten for ever](two-files-were-rewritten-for-ever.md)
+- [Open deletions of many tables filled the memory, and none was refused](open-deletions-filled-the-memory.md)
 - [Many walks over tables at once stalled every shard](walks-had-no-bounded-share.md)
 - [Writes were acknowledged for hours, and saved nowhere](writes-were-acknowledged-for-hours-and-saved-nowhere.md)
 - [Large deletions travelled in each lease, and filled a coordinator's memory](large-deletions-travel-in-each-lease.md)

@@ -47,6 +47,12 @@ func HashOfColumns(spec *tampv1.TableSpec) uint64 {
 // DeletingTables returns the tables that have an open deletion, by rising id.
 func (rd *Reader) DeletingTables() []TableID { return rd.tables.deleting.Keys() }
 
+// Opens reports whether a request may open a deletion. One that repeats an earlier request does not.
+func (rd *Reader) Opens(req *wire.DeleteRows) bool {
+	t := rd.tables.table(TableID(req.GetTable()))
+	return t != nil && table.IndexOfRequest(t.state.AllDeletions(), req.GetDeletion().GetRequest()) < 0
+}
+
 // changeDeletions gives the table a record whose lists may be changed. Their items are shared: see copyOfDeletion.
 func (ap *applier) changeDeletions(t *Table) *wire.Deletions {
 	ap.touch(t)

@@ -95,3 +95,30 @@ func TestWithoutCredentialsAClientThatLeaksOverManyTablesIsTheOneRefused(t *test
 		t.Errorf("a lease that was passed to another client got %v", outcome)
 	}
 }
+
+func TestAShortageStopsLargeDeletionsFirstAndNeverARepeat(t *testing.T) {
+	l, _ := newLone(t, 0)
+	deletion := func(request uint64, keyBytes int) *wire.Command {
+		key := make([]byte, keyBytes)
+		return &wire.Command{Op: &wire.Command_DeleteRows{DeleteRows: &wire.DeleteRows{
+			Table: uint64(l.catalog.Reader().Table("t").ID()), Deletion: &tampv1.Deletion{Request: request, Cells: &tampv1.Cells{}},
+			Filter: &tampv1.RowFilter{Keys: []*tampv1.KeyRange{{MinKey: key, MaxKey: key}}},
+		}}}
+	}
+	repeat, small, large := deletion(1, 3000), deletion(2, 10), deletion(3, 3000)
+	if outcome := l.do(t, repeat); outcome.GetDeletion() == nil {
+		t.Fatal(outcome)
+	}
+	for shortage, want := range map[*wire.Shortage][3]bool{
+		nil: {},
+		{Reason: "is short of memory", LargeTableFiles: 1}: {false, false, true},
+		{Reason: "is short of memory"}:                     {false, true, true},
+	} {
+		l.leader.doors = []*doorLink{{member: 1, heardAt: l.now, shortage: shortage}}
+		for i, cmd := range []*wire.Command{repeat, small, large} {
+			if refusal := l.leader.admit(cmd).GetRefusal(); strings.Contains(refusal.GetReason(), "is short of memory") != want[i] {
+				t.Errorf("%v: deletion %d got %v", shortage, i, refusal)
+			}
+		}
+	}
+}

@@ -78,6 +78,11 @@ func (l *leader) admit(cmd *wire.Command) *wire.Outcome {
 			return refusal
 		}
 	}
+	if req := cmd.GetDeleteRows(); req != nil {
+		if refusal := l.refuseDeletion(req); refusal != nil {
+			return refusal
+		}
+	}
 	if cmd.AsksForLease() {
 		if refusal := l.refuseWaste(cmd.GetOwner()); refusal != nil {
 			return refusal
@@ -104,6 +109,23 @@ func (l *leader) refuseGrowth(table string) *wire.Outcome {
 	refusal := wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_THROTTLED, "%s: merge or drop files, or give the coordinators more", reason)
 	refusal.Refusal.RetryAfterMs = shortageRetryMs
 	return refusal
+}
+
+// A filter of this size takes about as much memory as ten idle tables.
+const largeFilterBytes = 4 << 10
+
+// refuseDeletion counts an open deletion as growth, since its filter stays in every replica's memory. Large ones stop as early as
+// the largest tables do, so that they never take the room of all writers.
+func (l *leader) refuseDeletion(req *wire.DeleteRows) *wire.Outcome {
+	var files uint64
+	if req.GetFilter().SizeVT() >= largeFilterBytes {
+		files = math.MaxUint64
+	}
+	short := l.shortage(files)
+	if short == "" || !l.catalog.Reader().Opens(req) {
+		return nil
+	}
+	return wire.Throttle(shortageRetryMs, "%s, and an open deletion takes more: let the workers finish the open ones, or give the coordinators more", short)
 }
 
 // refuseWaste stops whoever fills memory with verdicts, as early as the largest tables are stopped.
