@@ -57,6 +57,7 @@ These explain why Tamp has its present shape. Read [Architecture](../docs/archit
 | [Pieces under a manifest](pieces-under-a-manifest.md) | How do snapshots, copies and the chain move only what changed? |
 | [The catalog at full size](the-catalog-at-full-size.md) | What do 200 million files, and real power cuts, show? |
 | [Work on a whole table](whole-table-work.md) | How are 50 million files swept and verified? |
+| [Many producers](many-producers.md) | What do producers on disk cost, and do they stay right? |
 | [Walks over tables](walks-over-tables.md) | How do a thousand readers that start together leave room for commits? |
 | [Catching up](catching-up.md) | Why did an empty node need 90 s, and what does it copy now? |
 | [Heap growth](heap-growth.md) | How often should Go collect a small heap, and a huge one? |

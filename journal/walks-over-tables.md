@@ -40,4 +40,19 @@ Three coordinators had 4 cores each, on a 32-core AMD EPYC that ran nothing else
 | 100 lists of 10,000 tables | 0.7 to 0.8 s | 0.6 to 0.8 s | 106 to 217 ms | 74 to 109 ms | 150 to 311 ms | 80 to 148 ms |
 | 256 writers read their offsets in 4,000 tables. Its control has a p99 of 27 to 30 ms. | 1.1 to 1.3 s | 1.2 to 1.4 s | 334 to 467 ms | 244 to 338 ms | 339 to 611 ms | 229 to 380 ms |
 
-The queue does nothing for the second row, whose walks are tiny. What delays the others there was not traced. Its 1,000 new clients share a process with the load that measures the delay.
+The queue does nothing for the second row, whose walks are tiny. Much of that row's delay was the test's own: its new clients shared a process with the load. With 4,000 of them there, the load seemed to wait for 3 s.
+So the readers were moved to a process and cores of their own, and given a control in which each new client only gets one table. These runs are all of the new code.
+
+| Case | Runs | All were served in | Coordinators' CPU, with the load's | Others' commit p99 | Others' latest start |
+| --- | --- | --- | --- | --- | --- |
+| 1,000 clients get a table, among 100,000 | 3 | 0.6 to 0.7 s | 1.9 to 2.5 s | 69 to 183 ms | 96 to 251 ms |
+| 1,000 followers of 10 tables start | 3 | 0.6 to 0.7 s | 2.2 to 3.1 s | 65 to 223 ms | 123 to 265 ms |
+| 1,000 writers read their offsets in 10 tables | 3 | 0.6 to 0.7 s | 2.3 to 2.7 s | 40 to 129 ms | 63 to 158 ms |
+| 4,000 clients get a table, among 400,000 | 1 | 1.6 s | 9.6 s | 136 ms | 208 ms |
+| 4,000 followers of 10 tables start | 1 | 1.5 s | 11.0 s | 94 ms | 181 ms |
+| 4,000 writers read their offsets in 10 tables | 1 | 1.6 s | 11.0 s | 48 ms | 85 ms |
+
+A follower costs little more than its connection. Four times the readers, among four times the tables, take about four times the CPU.
+256 writers read their offsets in 16,000 tables in 1.6 s and 13.4 s of CPU, against 5.7 to 7.1 s of CPU in 4,000, and others' jobs started within 0.3 s. That was one run, and its tables had not yet fallen asleep. Ten times the size was not tried.
+
+On a node of 2 GiB with 40,000 idle tables, 120 followers that never read came at 20 a second. The heap levelled off at 440 to 600 MB, with the tables' own.

@@ -15,5 +15,5 @@
 
 **Tests.** `TestProducersCountAsMemoryAndLeaveIt`, `TestProducersOnDiskGiveTheSameOutcomesAndNeverWait`, `TestTheWayBackHasOnlyTheProducersThatChanged` and `TestARewindBringsBackProducersThatAreOnDisk`.
 
-**Cost.** In a table with many producers, the first commit of each after a save reads two or three pages, and the next save writes them again. The removal of a file reads all of its table's producers in the shard's turn.
+**Cost.** In a table with many producers, the first commit of each after a save reads two or three pages, and the next save writes them again. [Measured](../many-producers.md), that slows no commit while they fit in memory. The removal of a file reads all of its table's producers in the shard's turn.
 Below level 6 nothing changes, and after the upgrade an idle table's producers stay in memory until it is next used.

@@ -20,8 +20,11 @@ A limit on data counts the most address space that the heap has ever had, so a s
 
 | Most memory that the limit counted, of 1,024 MiB | Before | With smaller stacks only | Now |
 | --- | --- | --- | --- |
-| The producers | Died | 907 | 603 |
+| The producers | Died | 907 | 603 and 643, in two runs |
 | The outage, with the store lease off so that writes go on | Died | 986, with all but the fixes for ingests | 651, and 818 at a restart |
+
+Such nodes also refuse work before they die. Tables with specs of 2 KB were made until the nodes said that they were short of memory, at 213,000 tables and 844 MiB. All three then restarted twice, and a drop went through.
+[Many producers on small nodes](../many-producers.md) has a larger run.
 
 **A wrong guess.** The first suspect was the producers' new pages. They took 105 MiB, all of it in the cache, and so within its budget.
 
