@@ -159,6 +159,7 @@ These explain why Tamp has its present shape. Read [Architecture](../docs/archit
 | [An Iceberg commit's requirements](iceberg-requirements.md) | With what does an engine's append conflict, and where is that checked? |
 | [Syncing the local store](syncing-the-local-store.md) | What must `tamp store` do before it acknowledges? |
 | [Where a real job spends its CPU](where-a-real-job-spends-its-cpu.md) | Why is a burst of real files slower than the store alone? |
+| [Small files again](small-files-again.md) | Why is a burst of small files only a little faster than in the sixth release? |
 | [Cheaper requests](real-files.md) | What made small objects cheaper, in the S3 client and the local store? |
 | [Small objects in segments](small-objects-in-segments.md) | Where should the local store keep small objects? |
 | [Packmates](packmates.md) | How do the jobs that need one pack reach one worker? |

@@ -6,6 +6,14 @@ Unless a section says otherwise, runs had default settings, fresh seeds and [the
 
 ## The whole job
 
+| `burst --jobs 30000` | The sixth release | The fifth release |
+| --- | --- | --- |
+| Jobs/s, until the last commit | 2,062 to 2,117 | 903 to 988 |
+| Jobs/s, until the garbage is gone | 1,707 to 1,770 | 763 to 800 |
+| Against the fifth release, at the median | 2.3 (target 2.5, **missed**) | 1 |
+| Files retired a second, until the garbage is gone | 15,400 to 15,900 | 6,900 to 7,200 |
+| Commit p99 | 50 to 55 ms | 109 to 160 ms |
+
 | `burst --jobs 30000`, at commit c6742b12 | Without packs | With `--packs` | The fifth release |
 | --- | --- | --- | --- |
 | Jobs/s, until the last commit | 1,943 to 2,208 | 1,956 to 2,405 | 786 to 953 |
