@@ -1,6 +1,6 @@
 """Sends single requests to S3, with botocore's keys and connections.
 
-A whole botocore client would take 2 ms of CPU for each request, to work out the same endpoint and headers again.
+A whole botocore client would take over 1 ms more for each request, to work out the same endpoint and headers again.
 See journal/python-uploads-and-wide-files.md.
 """
 

@@ -1,4 +1,4 @@
-"""Makes AWS's Signature Version 4 for S3. botocore's signer takes ten times the CPU, and a test holds the two alike."""
+"""Makes AWS's Signature Version 4 for S3. botocore's signer takes 0.3 ms longer, and a test holds the two alike."""
 
 import functools
 import hashlib
