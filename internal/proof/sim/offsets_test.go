@@ -2,6 +2,7 @@ package sim
 
 import (
 	"io"
+	"slices"
 	"strings"
 	"testing"
 
@@ -23,8 +24,25 @@ func TestOffsets(t *testing.T) {
 	if summary != nil {
 		demandStates(t, summary, []string{
 			"checked: commits with offsets", "checked: wrong offsets", "commit: VERDICT_KIND_DUPLICATE", "commit: VERDICT_KIND_SEQUENCE_USED",
-			"ingests salvaged", "a pack has several ingests",
+			"a pack has several ingests",
 		})
+	}
+}
+
+// Few seeds of TestOffsets leave a takeover anything to salvage. Here a copy of the cluster and its original keep taking the store from each other.
+func TestOffsetsThroughSalvages(t *testing.T) {
+	t.Parallel()
+	summary := runSeeds(t, "1-32", func(seed uint64, trace io.Writer) Result {
+		w := newWorld(seed, trace)
+		w.planDisasters()
+		w.planOffsets()
+		w.plan.disasters = slices.DeleteFunc(disasters(), func(d disaster) bool {
+			return !slices.Contains([]string{"an image starts at once", "a takeover", "a salvage"}, d.name)
+		})
+		return w.result(seed, t.Name())
+	})
+	if summary != nil {
+		demandStates(t, summary, []string{"checked: commits with offsets", "ingests salvaged"})
 	}
 }
 
