@@ -50,7 +50,12 @@ def test_a_usual_file_is_not_read_field_by_field(options: dict[str, Any], monkey
     data, footer = written(USUAL, options)
     assert all(_usual.page_header().match(data, at) for at in starts_of_pages(data, footer))
     expected, copy, cuts = without_hints(footer), _thrift._copy, []
-    monkeypatch.setattr(_thrift, "_copy", lambda *arguments: cuts.append(arguments[2]) or copy(*arguments))
+
+    def noting_copy(*arguments):
+        cuts.append(arguments[2])
+        return copy(*arguments)
+
+    monkeypatch.setattr(_thrift, "_copy", noting_copy)
     assert _mending.mended_footer(footer, types=False, statistics=True) == expected
     assert cuts
     assert _mending._HINTS not in cuts
