@@ -31,7 +31,6 @@ type openRound struct {
 	soundHeirs  map[string]reading
 	soundKept   *keptReadings
 	heirsToRead map[string]reading
-	keptToRead  []*keptCopy
 }
 
 // begin hands a round's large outputs and heirs to the workers, if any offer to read them.
@@ -48,7 +47,7 @@ func (r *replaced) begin(ctx context.Context, store *site, round *Round) (*openR
 	if err := r.guard.Look(ctx, store.chain); err != nil {
 		return nil, err
 	}
-	o.heirsToRead, o.keptToRead = round.unreadHeirs(r.soundHeirs), round.unreadKept(r.soundKept)
+	o.heirsToRead = round.unreadHeirs(r.soundHeirs)
 	var outputs []checks.Output
 	posted := map[string]bool{}
 	post := func(rm *removal, f *tampv1.File) {
@@ -65,13 +64,6 @@ func (r *replaced) begin(ctx context.Context, store *site, round *Round) (*openR
 				if _, toRead := o.heirsToRead[f.Path]; toRead {
 					post(rm, f)
 				}
-			}
-		}
-	}
-	for _, shared := range o.keptToRead {
-		for _, f := range shared.files {
-			if shared.last.offered {
-				post(shared.last, f)
 			}
 		}
 	}

@@ -51,7 +51,7 @@ func compareHeir(ctx context.Context, store Store, f *tampv1.File) error {
 	return compareSize(ctx, store, f)
 }
 
-// checkHeirs notes why each heir or backup's copy that is not known to be sound is not.
+// checkHeirs notes why each heir that is not known to be sound is not.
 func (r *replaced) checkHeirs(ctx context.Context, o *openRound) error {
 	store, unsound, sized := o.store, o.unsound, o.each((*collect.Removal).Spared)
 	var unread []*tampv1.File
@@ -68,15 +68,11 @@ func (r *replaced) checkHeirs(ctx context.Context, o *openRound) error {
 			sized = append(sized, f)
 		}
 	}
-	for _, shared := range o.keptToRead {
-		unread = append(unread, slices.DeleteFunc(slices.Clone(shared.files), func(f *tampv1.File) bool { return o.read[f.Path] })...)
-	}
 	faults, err := r.checkFiles(ctx, store, unread, func(ctx context.Context, f *tampv1.File) error { return compareHeir(ctx, store, f) })
 	if err != nil {
 		return err
 	}
 	maps.Copy(unsound, faults)
-	o.soundKept.note(o.keptToRead, unsound, r.env.Now())
 	for heir, now := range o.heirsToRead {
 		if o.soundHeirs[heir] = now; unsound[heir] != nil {
 			delete(o.soundHeirs, heir)

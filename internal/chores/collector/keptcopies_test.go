@@ -2,11 +2,15 @@ package collector
 
 import (
 	"fmt"
+	"maps"
+	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/quarrystone/tamp/internal/core/catalog"
+	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/core/view/collect"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
@@ -147,6 +151,62 @@ func TestTheRoundsOfABacklogShareOneGatheringOfABackupsFiles(t *testing.T) {
 		}
 		if len(views) != 1 || files != 1000 {
 			w.Errorf("%d files took %d views", files, len(views))
+		}
+	})
+}
+
+// The rounds of a backlog share one reading. A job's inputs need only the files from its own token on.
+func TestADamagedCopyInABackupHoldsExactlyTheEarlierJobsOfALongBacklog(t *testing.T) {
+	const jobs, damaged = 3 * dueRoundFiles / 2, 5 * dueRoundFiles / 4
+	inWorld(t, func(w *world) {
+		w.endABackupOfDroppedRows(jobs)
+		w.with(func() {
+			paths := map[uint64]string{}
+			for path := range w.objects {
+				if name, _ := rules.ParsePath("tamp", path); strings.HasSuffix(path, "out") {
+					paths[name.Counter] = path
+				}
+			}
+			w.damaged = paths[slices.Sorted(maps.Keys(paths))[damaged-1]]
+		})
+		time.Sleep(20 * time.Second)
+		w.wantGarbage("t", 2*damaged, 2*damaged)
+	})
+}
+
+func TestABackupsFilesAreNotHeldInMemoryWhileTheyAreRead(t *testing.T) {
+	const files = 40_000
+	inWorld(t, func(w *world) {
+		w.pauseDeleting(true)
+		inputs := w.ingest("t", 2)
+		w.merge("t")
+		for window := range int64(files / 500) {
+			l := w.beginIngest("t")
+			var paths []string
+			for i := range 500 {
+				paths = append(paths, w.put(fmt.Sprint(l.prefix, i)))
+			}
+			w.commitIn(l, -window, 1, paths...)
+		}
+		w.saveBackup(1)
+		w.dropRows("t")
+		for range files / 500 {
+			w.apply(&wire.Command{Op: &wire.Command_Tidy{Tidy: w.info("t").Id}})
+		}
+		heap := func() int64 {
+			var stats runtime.MemStats
+			runtime.GC()
+			runtime.ReadMemStats(&stats)
+			return int64(stats.HeapAlloc)
+		}
+		before, during := heap(), int64(0)
+		w.with(func() { w.afterVerify = func() { during = heap() } })
+		w.pauseDeleting(false)
+		if requests := w.requestsIn(20 * time.Second); requests < files || w.has(inputs[0]) {
+			w.Errorf("there were %d requests, and the inputs are left: %v", requests, w.has(inputs[0]))
+		}
+		if during-before > 100*files {
+			w.Errorf("the first reading began with %d bytes for each file", (during-before)/files)
 		}
 	})
 }

@@ -28,6 +28,8 @@ type Round struct {
 	objects, behind int
 	// unfinished has the tables of the latter.
 	unfinished []*collect.Garbage
+	// copies is what has been read of the backups that its views name. It may be nil.
+	copies copyReadings
 	// It retries held removals.
 	retry bool
 }
@@ -190,7 +192,6 @@ func (r *Round) keepInputsOf(unsound map[string]error) {
 	if len(unsound) == 0 {
 		return
 	}
-	r.keepForBackups(unsound)
 	for i := range r.removals {
 		rm := &r.removals[i]
 		for _, files := range [][]*tampv1.File{rm.Spared(), rm.Heirs(), rm.Outputs} {

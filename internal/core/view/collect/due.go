@@ -26,7 +26,7 @@ type Garbage struct {
 	lastWaiting map[runstore.Origin]uint64
 	searched    uint64
 	// What each of the Holds keeps, once that has been asked.
-	backups map[backupKey]*backupCopy
+	backups map[backupKey]*BackupCopy
 }
 
 // OpenGarbage returns a view of each table's garbage.
@@ -58,14 +58,16 @@ type Removal struct {
 	// The files between these and their heirs may be gone, so only a new reading shows that an heir is sound.
 	LastCopy bool
 
-	imported                  []string
-	heirs, spared, keptCopies []*tampv1.File
-	overwritten               bool
+	imported      []string
+	heirs, spared []*tampv1.File
+	keptCopy      *BackupCopy
+	keptFrom      uint64
+	overwritten   bool
 }
 
-// KeptCopies returns the files that have left the table, and in which a backup may have the rows. Paths may go only if these are sound.
-// If two removals' results begin with the same pointer, the shorter is the start of the longer.
-func (r *Removal) KeptCopies() []*tampv1.File { return r.keptCopies }
+// KeptCopy returns the backup that may have the rows in files which have left the table, or nil.
+// Paths may go only if all its files from the given token on are sound.
+func (r *Removal) KeptCopy() (kept *BackupCopy, from uint64) { return r.keptCopy, r.keptFrom }
 
 // Spared returns heirs that need only have their sizes, since a backup's copy of the rows is read in their place.
 func (r *Removal) Spared() []*tampv1.File { return r.spared }
@@ -151,7 +153,9 @@ func (g *Garbage) Removal(number uint64, r garbage.Record) Removal {
 		removal.LastCopy, removal.heirs = true, g.allHeirsOf(r.By)
 	}
 	if removal.OutputsLeft || len(removal.Outputs) == 0 {
-		removal.keptCopies = g.keptCopiesOf(r.By, len(removal.Outputs)+len(removal.heirs) > 0)
+		// An operator may have given up such a file as lost. It holds nothing back if the table has the rows, as it does after a rebuild.
+		rowsAreLive := len(removal.Outputs)+len(removal.heirs) > 0
+		removal.keptCopy, removal.keptFrom = g.nextBackup(r.By, rowsAreLive), r.By.From.Counter
 	}
 	return removal
 }

@@ -1,10 +1,11 @@
 package collect
 
 import (
-	"cmp"
+	"iter"
+	"math"
 	"slices"
-	"sort"
 
+	"github.com/quarrystone/tamp/internal/core/garbage"
 	"github.com/quarrystone/tamp/internal/core/runstore"
 	"github.com/quarrystone/tamp/internal/core/table"
 	"github.com/quarrystone/tamp/internal/wire"
@@ -20,17 +21,19 @@ import (
 // that the backup keeps is read if its token is c's or a later one. Only the oldest backup from after the merge is looked at:
 // when that ends, its own files are checked against the next.
 
-// A backupCopy has the files that one backup names and that have left the table, the latest token first.
-type backupCopy struct {
-	hold  *wire.BackupHold
-	files []runstore.File
-	// described has as many of them as have been asked for.
-	described []*tampv1.File
-	// latestIn has the latest token among those that were merged in each cell.
+// A BackupCopy stands for the files that one backup names and that have left the table. There may be millions, so they stay on disk.
+// A view has one for each backup, which its removals share.
+type BackupCopy struct {
+	view *Garbage
+	backupKey
+	// latestIn has the latest token among those that were merged in each cell, for up to maxCellsOfCopy. It is nil until it is needed.
 	latestIn map[runstore.Cell]uint64
 	// unsummed is the latest token among those that have no checksum.
 	unsummed uint64
 }
+
+// In any further cell, all the heirs are read as well as the backup's files.
+const maxCellsOfCopy = 1 << 18
 
 type backupKey struct {
 	hold          *wire.BackupHold
@@ -38,7 +41,7 @@ type backupKey struct {
 }
 
 // nextBackup returns the oldest backup from after a successor's commit, or nil.
-func (g *Garbage) nextBackup(by runstore.Successor, sparesGivenUp bool) *backupCopy {
+func (g *Garbage) nextBackup(by runstore.Successor, sparesGivenUp bool) *BackupCopy {
 	if by.From.Counter == 0 || by.At.Position == 0 && by.In == nil {
 		return nil
 	}
@@ -56,53 +59,70 @@ func (g *Garbage) nextBackup(by runstore.Successor, sparesGivenUp bool) *backupC
 	key := backupKey{g.Holds[next], sparesGivenUp && g.IsGivenUp != nil}
 	if g.backups[key] == nil {
 		if g.backups == nil {
-			g.backups = map[backupKey]*backupCopy{}
+			g.backups = map[backupKey]*BackupCopy{}
 		}
-		g.backups[key] = g.copyIn(key)
+		g.backups[key] = &BackupCopy{view: g, backupKey: key}
 	}
 	return g.backups[key]
 }
 
-// HasGatheredBackups reports whether the view has read the list of a backup's files, which a new view would read again.
-func (g *Garbage) HasGatheredBackups() bool { return len(g.backups) > 0 }
-
-func (g *Garbage) copyIn(key backupKey) *backupCopy {
-	b := &backupCopy{hold: key.hold, latestIn: map[runstore.Cell]uint64{}}
+// each calls visit with each file whose token is in a range, and with the successor of its record, until that returns false.
+func (b *BackupCopy) each(from, below uint64, visit func(*runstore.Successor, *runstore.File) bool) {
+	g := b.view
 	for k := range g.Image.Kept().NamedIn(b.hold.Number) {
 		by, packed := k.Parse()
 		for run := range runstore.Each(packed) {
 			for f := range run.EachFile() {
-				if key.sparesGivenUp && g.IsGivenUp(g.Image.Path(f.Origin, f.Name)) {
+				if f.Origin.Counter < from || f.Origin.Counter >= below || b.sparesGivenUp && g.IsGivenUp(g.Image.Path(f.Origin, f.Name)) {
 					continue
 				}
-				b.files = append(b.files, *f)
-				if by.At.Position != 0 {
-					b.latestIn[by.At.Cell] = max(b.latestIn[by.At.Cell], f.Origin.Counter)
-				}
-				if !f.Has(runstore.HasChecksum) {
-					b.unsummed = max(b.unsummed, f.Origin.Counter)
+				if !visit(&by, f) {
+					return
 				}
 			}
 		}
 	}
-	slices.SortStableFunc(b.files, func(x, y runstore.File) int { return cmp.Compare(y.Origin.Counter, x.Origin.Counter) })
-	b.described = make([]*tampv1.File, 0, len(b.files))
-	return b
 }
 
-// keptCopiesOf returns the files that have left the table, and in which the next backup may have a successor's rows.
-//
-// An operator may have given up one of those as lost. It holds nothing back if the table has the rows, as it does after a rebuild.
-func (g *Garbage) keptCopiesOf(by runstore.Successor, rowsAreLive bool) []*tampv1.File {
-	b := g.nextBackup(by, rowsAreLive)
-	if b == nil {
-		return nil
+// Files yields the token and the description of each file whose token is in a range. It passes over all the others.
+func (b *BackupCopy) Files(from, below uint64) iter.Seq2[uint64, *tampv1.File] {
+	return func(yield func(uint64, *tampv1.File) bool) {
+		b.each(from, below, func(_ *runstore.Successor, f *runstore.File) bool { return yield(f.Origin.Counter, b.view.describe(f)) })
 	}
-	n := sort.Search(len(b.files), func(i int) bool { return b.files[i].Origin.Counter < by.From.Counter })
-	for len(b.described) < n {
-		b.described = append(b.described, g.describe(&b.files[len(b.described)]))
+}
+
+func (b *BackupCopy) summarize() {
+	if b.latestIn != nil {
+		return
 	}
-	return b.described[:n]
+	latestIn := map[runstore.Cell]uint64{}
+	b.each(0, math.MaxUint64, func(by *runstore.Successor, f *runstore.File) bool {
+		if latest, known := latestIn[by.At.Cell]; by.At.Position != 0 && (known || len(latestIn) < maxCellsOfCopy) {
+			latestIn[by.At.Cell] = max(latest, f.Origin.Counter)
+		}
+		if !f.Has(runstore.HasChecksum) {
+			b.unsummed = max(b.unsummed, f.Origin.Counter)
+		}
+		return true
+	})
+	b.latestIn = latestIn
+}
+
+// RestsOnBackups reports whether any removal that the view has yielded needed a backup's files.
+func (g *Garbage) RestsOnBackups() bool { return len(g.backups) > 0 }
+
+// EarliestDueToken returns the earliest token of the commits whose inputs may be deleted.
+func (g *Garbage) EarliestDueToken() uint64 {
+	earliest := uint64(math.MaxUint64)
+	for number, body := range g.Image.Garbage().Packed {
+		if number > g.Deletable {
+			break
+		}
+		if counter := garbage.Parse(body).By.From.Counter; counter != 0 {
+			earliest = min(earliest, counter)
+		}
+	}
+	return earliest
 }
 
 // spareLaterHeirs has only those heirs of a removal read that the next backup names. The others must still have their sizes.
@@ -117,7 +137,10 @@ func (g *Garbage) spareLaterHeirs(removal *Removal, by runstore.Successor) {
 	by = g.Image.SuccessorNow(by)
 	b := g.nextBackup(by, true)
 	// In a cell that was replaced or joined, a file of any token may have the rows.
-	if _, since := g.Image.HeirsSince(by); b == nil || g.IsGivenUp != nil || since == 0 || b.unsummed >= by.From.Counter {
+	if _, since := g.Image.HeirsSince(by); b == nil || g.IsGivenUp != nil || since == 0 {
+		return
+	}
+	if b.summarize(); b.unsummed >= by.From.Counter {
 		return
 	}
 	var named []*tampv1.File
