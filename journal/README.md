@@ -187,6 +187,7 @@ These explain why Tamp has its present shape. Read [Architecture](../docs/archit
 | [From stamps to the chain](migrating-to-the-chain.md) | How does an upgraded cluster keep what only its store knew? |
 | [Workers check outputs](workers-check-outputs.md) | How does deleting keep up with a fleet that merges large files? |
 | [Pacing the collector](pacing-the-collector.md) | How does deleting keep up without starving the workers? |
+| [Deleting keeps up with merging](deleting-keeps-up.md) | Why did the garbage go minutes after the last merge, and how much may be in flight? |
 | [One budget for background requests](one-budget-for-the-background.md) | How are checks, sweeps and deletes kept from ending the store lease? |
 | [A path is imported once](a-path-is-imported-once.md) | How are imported names kept unique across shards? |
 | [Undoing an import](undoing-an-import.md) | How is a wrong manifest caught, or taken back? |

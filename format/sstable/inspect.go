@@ -29,7 +29,7 @@ func InspectFor(table *tampv1.TableSpec, file io.ReaderAt, size int64) (_ *tampv
 	if err != nil {
 		return nil, err
 	}
-	if t.hasTombstones && table.GetMergeRule() == tampv1.MergeRule_MERGE_RULE_APPEND_ONLY {
+	if t.tombstones > 0 && table.GetMergeRule() == tampv1.MergeRule_MERGE_RULE_APPEND_ONLY {
 		return nil, unsupported("it has deletes, and table %q is append only", table.GetName())
 	}
 	if t.hasPlainRows() {
@@ -40,7 +40,7 @@ func InspectFor(table *tampv1.TableSpec, file io.ReaderAt, size int64) (_ *tampv
 		return nil, err
 	}
 	defer reader.Close()
-	rows, inspected := reader.(*pebbleReader).rows, &tampv1.File{Bytes: uint64(size), Rows: t.rows}
+	rows, inspected := reader.(*pebbleReader).rows, t.counts()
 	if first := rows.First(); first != nil {
 		inspected.MinKey = bytes.Clone(first.K.UserKey)
 		if last := rows.Last(); last != nil {
@@ -52,6 +52,16 @@ func InspectFor(table *tampv1.TableSpec, file io.ReaderAt, size int64) (_ *tampv
 		return nil, fmt.Errorf("reading a block: %w", err)
 	}
 	return nil, errNoRows
+}
+
+// counts declares a file's tombstones if it has any. Those that nobody counts are never purged from a cell's oldest run,
+// though a live database's file may have both a value and its delete.
+func (t *table) counts() *tampv1.File {
+	file := &tampv1.File{Bytes: uint64(t.size), Rows: t.rows}
+	if t.tombstones > 0 {
+		file.Tombstones = new(min(t.tombstones, t.rows))
+	}
+	return file
 }
 
 // IsTamps reports whether a file is an sstable that neither Pebble nor RocksDB wrote.
@@ -72,7 +82,7 @@ func inspectRows(t *table) (*tampv1.File, error) {
 	} else if len(r.blocks) > 2 {
 		r.blocks = slices.Delete(r.blocks, 1, len(r.blocks)-1)
 	}
-	inspected := &tampv1.File{Bytes: uint64(t.size), Rows: t.rows}
+	inspected := t.counts()
 	for row, first := new(format.Row), true; ; first = false {
 		switch err := r.Next(row); {
 		case err == io.EOF && first: //nolint:errorlint // An EOF that is wrapped means a file cut short.

@@ -190,6 +190,17 @@ func TestKnownBugAnImportMissesALongKeyInsideAFileOfPebble(t *testing.T) {
 	known.Bug(t, wrong)
 }
 
+func TestAnImportDeclaresAFilesTombstonesSoThatTheyArePurged(t *testing.T) {
+	for _, kind := range []pebblesst.TableFormat{pebblesst.TableFormatRocksDBv2, pebblesst.TableFormatPebblev4, pebblesst.TableFormatMax} {
+		var file objstorage.MemObj
+		w := pebblesst.NewWriter(&file, pebblesst.WriterOptions{TableFormat: kind})
+		must(0, errors.Join(w.Delete([]byte("a")), w.Set([]byte("b"), nil), w.Delete([]byte("c")), w.Close()))
+		if found := must(sstable.Inspect(bytes.NewReader(file.Data()), int64(len(file.Data())))); found.GetTombstones() != 2 {
+			t.Errorf("a file of %v has 2 tombstones, and declares %d", kind, found.GetTombstones())
+		}
+	}
+}
+
 func TestRangeDeletionsThatNoPropertyCountsAreRefused(t *testing.T) {
 	var file objstorage.MemObj
 	w := pebblesst.NewWriter(&file, pebblesst.WriterOptions{TableFormat: pebblesst.TableFormatPebblev2})

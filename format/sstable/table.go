@@ -73,8 +73,8 @@ type table struct {
 	// hasTwoLevels says that the index names blocks of the index, and hasValueBlocks that some values are stored apart from their keys.
 	hasTwoLevels, hasValueBlocks bool
 	// byEngine is set by a property that Pebble and RocksDB always write, and this package never does.
-	byEngine      bool
-	hasTombstones bool
+	byEngine   bool
+	tombstones uint64
 }
 
 // openTable refuses every file whose meaning a merge would change.
@@ -224,7 +224,7 @@ func (t *table) noteProperty(name, value []byte) error {
 	case "rocksdb.property.collectors":
 		t.byEngine = true
 	case "rocksdb.deleted.keys":
-		t.hasTombstones = number > 0
+		t.tombstones = number
 	case filterBitsName:
 		t.filterBits = number
 	case zstdLevelName:

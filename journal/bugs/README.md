@@ -856,6 +856,11 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 - [The rewrites of a deletion starved merges](rewrites-starved-merges.md)
 - [Status said that all was well while no table was served](status-said-that-all-was-well-while-no-table-was-served.md)
 - [The collector swamped a slow store, and the cluster stopped](the-collector-swamped-a-slow-store.md)
+- [A node took other nodes' queue for the store's distance](a-node-took-a-queue-for-the-stores-distance.md)
+- [The end of a backup starved the writers of a store that throttles](a-backups-end-starved-writers.md)
+- [Deletes swamped a store that is slow for each key](deletes-swamped-a-store-that-is-slow-for-each-key.md)
+- [A backup's kept files filled the collector's memory, and took time by their square](a-backups-kept-files-filled-the-memory.md)
+- [An imported sstable's deleted rows were never purged](an-imported-sstables-deletes-were-never-purged.md)
 - [The dashboard misled in small ways](the-dashboard-misled-in-small-ways.md)
 - [The drill had its own rules for rebuilds](the-drill-had-its-own-rules-for-rebuilds.md)
 - [The first release serves a folder that has a database](the-first-release-serves-a-folder-with-a-database.md)
