@@ -93,6 +93,17 @@ func (n *Node) Leads(shard uint32) bool {
 	return err == nil && h.view.Load().status.State == tampv1.ReplicaState_REPLICA_STATE_LEADER
 }
 
+// LongestUnsettledMs returns the age of the oldest change that one of this node's replicas has not seen saved in the store.
+// Unlike Status, it gives the shards no work.
+func (n *Node) LongestUnsettledMs() (longest uint64) {
+	if m := n.member.Load(); m != nil {
+		for _, h := range m.seated() {
+			longest = max(longest, h.view.Load().status.GetChain().GetUnsettledMs())
+		}
+	}
+	return longest
+}
+
 // SetStalledRetentions gives a shard's status the one figure that needs a wall clock.
 func (n *Node) SetStalledRetentions(shard uint32, tables uint64) {
 	if h, err := n.hosting(shard); err == nil {

@@ -29,7 +29,7 @@ const (
 	// since it may hang on a dead connection.
 	storeProbeLimit = 20 * time.Second
 	// A link is overdue after this much more than the time between links.
-	linkSlackMs = 2000
+	linkSlackMs = 750
 )
 
 // watchStore tells the balancer whether this member can list the store and write to it, and how long that takes.
@@ -44,12 +44,7 @@ func watchStore(ctx context.Context, n *node.Node, service *api.Service) {
 			health.Other = service.Lookout.HasOtherStore()
 			n.SetStoreHealth(health)
 		},
-		isOverdue: func() bool {
-			status := n.Status()
-			return slices.ContainsFunc(status.GetShards(), func(s *tampv1.ShardStatus) bool {
-				return s.GetChain().GetUnsettledMs() > status.GetSettings().GetShipEveryMs()+linkSlackMs
-			})
-		},
+		isOverdue: func() bool { return n.LongestUnsettledMs() > n.Settings().GetShipEveryMs()+linkSlackMs },
 		probe: func(ctx context.Context) error {
 			status := n.Status()
 			settings := status.GetSettings()
@@ -94,6 +89,7 @@ type storeWatch struct {
 	health balance.StoreHealth
 	// waitingSince is when the first probe since the last sign began, or zero.
 	waitingSince time.Time
+	signAt       time.Time
 	// After a probe has failed, only a probe is a sign: the keys may allow writing but not listing.
 	failed bool
 }
@@ -104,6 +100,7 @@ func (w *storeWatch) run(ctx context.Context) {
 	answers, ticker := make(chan error), time.NewTicker(storeWatchEvery)
 	defer ticker.Stop()
 	probeAt, written := time.Now().Add(storeProbeEvery), w.written()
+	redialAt := probeAt
 	for {
 		select {
 		case <-ctx.Done():
@@ -120,18 +117,20 @@ func (w *storeWatch) run(ctx context.Context) {
 				w.noteSign()
 			}
 		}
-		if now := time.Now(); !now.Before(probeAt) {
-			probeAt = now.Add(storeProbeEvery)
-			if w.storesDiffer() {
-				w.redial()
-			}
-			if w.failed || !w.waitingSince.IsZero() || w.health.LastWait >= storePatience || w.isOverdue() {
-				probeAt = probeAt.Add(storePatience)
-				w.waitingSince = cmp.Or(w.waitingSince, now)
-				probes.Go(func() { w.ask(ctx, answers) })
-			}
+		now := time.Now()
+		if !now.Before(redialAt) && w.storesDiffer() {
+			redialAt = now.Add(storeProbeEvery)
+			w.redial()
 		}
-		w.health.Lacks = w.failed || !w.waitingSince.IsZero() && time.Since(w.waitingSince) >= storePatience
+		if !now.Before(probeAt) && (w.failed || !w.waitingSince.IsZero() || w.health.LastWait >= storePatience || w.isOverdue()) {
+			probeAt, w.waitingSince = now.Add(storeProbeEvery+storePatience), cmp.Or(w.waitingSince, now)
+			probes.Go(func() { w.ask(ctx, answers) })
+		}
+		w.health.Waiting, w.health.SinceServed = now.Sub(cmp.Or(w.waitingSince, now)), 0
+		if !w.signAt.IsZero() {
+			w.health.SinceServed = max(now.Sub(w.signAt), time.Millisecond)
+		}
+		w.health.Lacks = w.failed || w.health.Waiting >= storePatience
 		w.report(w.health)
 	}
 }
@@ -149,7 +148,7 @@ func (w *storeWatch) ask(ctx context.Context, answers chan<- error) {
 }
 
 func (w *storeWatch) noteSign() {
-	if !w.waitingSince.IsZero() {
+	if w.signAt = time.Now(); !w.waitingSince.IsZero() {
 		w.health.LastWait, w.waitingSince = time.Since(w.waitingSince), time.Time{}
 	}
 }

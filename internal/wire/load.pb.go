@@ -30,14 +30,18 @@ type Load struct {
 	Unfit string `protobuf:"bytes,2,opt,name=unfit,proto3" json:"unfit,omitempty"`
 	// The shards of which it holds a replica.
 	Shards []*ShardLoad `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
-	// Only from the member that leads shard 0.
+	// Only from the member that leads shard 0, or from one that alone cannot reach the store.
 	Changes []*LeaderChange `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
 	// How long it last waited for the store to serve it, if it has had cause to ask.
 	StoreWaitMs uint32 `protobuf:"varint,5,opt,name=store_wait_ms,json=storeWaitMs,proto3" json:"store_wait_ms,omitempty"`
 	// The most that any of its ticks was late by, since its last report.
 	LongestLateUs uint32 `protobuf:"varint,6,opt,name=longest_late_us,json=longestLateUs,proto3" json:"longest_late_us,omitempty"`
 	// The round trips that it has timed since its last report.
-	Trips         []*Trips `protobuf:"bytes,7,rep,name=trips,proto3" json:"trips,omitempty"`
+	Trips []*Trips `protobuf:"bytes,7,rep,name=trips,proto3" json:"trips,omitempty"`
+	// How long it has been waiting for the store to serve it, or 0 if it is not.
+	StoreWaitingMs uint32 `protobuf:"varint,1080,opt,name=store_waiting_ms,json=storeWaitingMs,proto3" json:"store_waiting_ms,omitempty"`
+	// How long ago the store last served it, or 0 if that is not known.
+	StoreServedMs uint32 `protobuf:"varint,1081,opt,name=store_served_ms,json=storeServedMs,proto3" json:"store_served_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -119,6 +123,20 @@ func (x *Load) GetTrips() []*Trips {
 		return x.Trips
 	}
 	return nil
+}
+
+func (x *Load) GetStoreWaitingMs() uint32 {
+	if x != nil {
+		return x.StoreWaitingMs
+	}
+	return 0
+}
+
+func (x *Load) GetStoreServedMs() uint32 {
+	if x != nil {
+		return x.StoreServedMs
+	}
+	return 0
 }
 
 type Trips struct {
@@ -326,7 +344,7 @@ var File_internal_wire_load_proto protoreflect.FileDescriptor
 
 const file_internal_wire_load_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/load.proto\x12\ttamp.wire\"\x8a\x02\n" +
+	"\x18internal/wire/load.proto\x12\ttamp.wire\"\xde\x02\n" +
 	"\x04Load\x12\x17\n" +
 	"\alate_us\x18\x01 \x01(\rR\x06lateUs\x12\x14\n" +
 	"\x05unfit\x18\x02 \x01(\tR\x05unfit\x12,\n" +
@@ -334,7 +352,9 @@ const file_internal_wire_load_proto_rawDesc = "" +
 	"\achanges\x18\x04 \x03(\v2\x17.tamp.wire.LeaderChangeR\achanges\x12\"\n" +
 	"\rstore_wait_ms\x18\x05 \x01(\rR\vstoreWaitMs\x12&\n" +
 	"\x0flongest_late_us\x18\x06 \x01(\rR\rlongestLateUs\x12&\n" +
-	"\x05trips\x18\a \x03(\v2\x10.tamp.wire.TripsR\x05trips\"7\n" +
+	"\x05trips\x18\a \x03(\v2\x10.tamp.wire.TripsR\x05trips\x12)\n" +
+	"\x10store_waiting_ms\x18\xb8\b \x01(\rR\x0estoreWaitingMs\x12'\n" +
+	"\x0fstore_served_ms\x18\xb9\b \x01(\rR\rstoreServedMs\"7\n" +
 	"\x05Trips\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\x04R\x06member\x12\x16\n" +
 	"\x06micros\x18\x02 \x03(\rR\x06micros\"\x84\x01\n" +

@@ -48,6 +48,20 @@ func (m *Load) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StoreServedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoreServedMs))
+		i--
+		dAtA[i] = 0x43
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.StoreWaitingMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoreWaitingMs))
+		i--
+		dAtA[i] = 0x43
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.Trips) > 0 {
 		for iNdEx := len(m.Trips) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Trips[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -331,6 +345,12 @@ func (m *Load) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.StoreWaitingMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StoreWaitingMs))
+	}
+	if m.StoreServedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StoreServedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -628,6 +648,44 @@ func (m *Load) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1080:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreWaitingMs", wireType)
+			}
+			m.StoreWaitingMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoreWaitingMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1081:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreServedMs", wireType)
+			}
+			m.StoreServedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoreServedMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

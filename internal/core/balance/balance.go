@@ -3,7 +3,8 @@
 // A Balancer is a step machine, and every member runs one. Once a second it tells all the others which shards its
 // member holds and leads, how busy those are, and how long its work waits for a processor. So every balancer has the
 // same picture of the cluster, and the same memory of it. Only the one whose member leads shard 0 decides anything,
-// and when that changes, the next one carries on where it stopped.
+// and when that changes, the next one carries on where it stopped. The exception is a member that alone cannot reach the store,
+// which has no time to wait for that one, and gives its shards away itself.
 //
 // A member that is still short of CPU once it leads nothing sends its clients to the others, since that is all the load
 // that it has left to give. A member with a bad network gives up both at once: see links.go and standback.go.
@@ -65,6 +66,8 @@ type StoreHealth struct {
 	Other bool
 	// LastWait is how long the member last waited for the store to serve it.
 	LastWait time.Duration
+	// Waiting is how long its present wait has lasted, and SinceServed how long ago the store last served it. Each is 0 if there is none.
+	Waiting, SinceServed time.Duration
 }
 
 // Env is the outside world. No call blocks or calls back.
@@ -152,6 +155,7 @@ func (b *Balancer) measure(now time.Duration, self Self) *wire.Load {
 	}
 	load := &wire.Load{LateUs: uint32(b.late.Microseconds() / int64(b.ticks)), Unfit: b.unfit(now, self)}
 	load.StoreWaitMs = uint32(self.Store.LastWait.Milliseconds())
+	load.StoreWaitingMs, load.StoreServedMs = uint32(min(self.Store.Waiting, time.Hour).Milliseconds()), uint32(min(self.Store.SinceServed, time.Hour).Milliseconds())
 	load.LongestLateUs, load.Trips = uint32(min(b.longestLate, time.Minute).Microseconds()), self.Trips
 	applied := make(map[uint32]uint64, len(self.Replicas))
 	for _, replica := range self.Replicas {
@@ -203,8 +207,14 @@ func (b *Balancer) deciding() bool { return b.Decider() == b.id }
 // decide returns the handovers to ask for now.
 func (b *Balancer) decide(now time.Duration) []*wire.LeaderChange {
 	var changes []*wire.LeaderChange
-	if b.deciding() && !b.paused {
+	switch {
+	case b.paused:
+	case b.deciding():
 		changes = b.plan(now, b.env.MemberName)
+	case b.member(b.id).cannotSave():
+		changes = slices.DeleteFunc(b.plan(now, b.env.MemberName), func(c *wire.LeaderChange) bool {
+			return c.GetFrom() != b.id || !b.member(b.id).aloneLacksStore(b.member(c.GetTo()))
+		})
 	}
 	if len(changes) == 0 {
 		b.unevenSince, b.wanted = 0, nil
@@ -214,8 +224,8 @@ func (b *Balancer) decide(now time.Duration) []*wire.LeaderChange {
 		b.unevenSince = now
 	}
 	b.wanted = changes[0]
-	// A bad network or another store has lasted for some seconds by the time that its member says so.
-	urgent := slices.ContainsFunc(changes, func(c *wire.LeaderChange) bool { return b.member(c.GetFrom()).givesUpAll() })
+	// A bad network or trouble with the store has lasted for some seconds by the time that its member says so.
+	urgent := slices.ContainsFunc(changes, func(c *wire.LeaderChange) bool { return b.member(c.GetFrom()).givesAllTo(b.member(c.GetTo())) })
 	if now-b.unevenSince < patience && !urgent || now-b.decidedAt < betweenPlans {
 		return nil
 	}

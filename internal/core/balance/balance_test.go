@@ -43,6 +43,8 @@ type machine struct {
 	sheds, frozen, lacksStore bool
 	hasOtherStore             bool
 	diskWait, storeWait       time.Duration
+	// When its wait for the store began, and when the store last served it, if it tells of those.
+	waitsSince, servedAt time.Duration
 	// In each of its cycles, Go's collector takes the processors for a time.
 	marksFor, markCycle time.Duration
 }
@@ -65,6 +67,12 @@ func newCluster(members, shards int, seed uint64) *cluster {
 
 func (m *machine) Self() Self {
 	self := Self{Paused: m.paused, DiskWait: m.diskWait, Store: StoreHealth{Lacks: m.lacksStore, Other: m.hasOtherStore, LastWait: m.storeWait}, Trips: m.trips()}
+	if m.waitsSince != 0 {
+		self.Store.Waiting = m.now - m.waitsSince
+	}
+	if m.servedAt != 0 {
+		self.Store.SinceServed = max(m.now-m.servedAt, time.Millisecond)
+	}
 	for i, g := range m.groups {
 		if !slices.Contains(g.members, m.id) {
 			continue
@@ -373,6 +381,40 @@ func TestAMemberThatAloneLacksTheStoreLeadsNothing(t *testing.T) {
 	c.machines[1].lacksStore, c.machines[2].lacksStore = false, false
 	if c.run(time.Minute); !slices.Equal(c.leads(), []int{0, 3, 3}) {
 		t.Errorf("they lead %v", c.leads())
+	}
+}
+
+func TestAMemberThatLacksAStoreWhichServesTheOthersGivesUpItsShardsAtOnce(t *testing.T) {
+	for odd := range 3 {
+		c := newCluster(3, 24, 1)
+		c.run(time.Minute)
+		for _, m := range c.machines {
+			m.servedAt = c.now
+		}
+		c.machines[odd].lacksStore, c.machines[odd].waitsSince, c.machines[odd].servedAt = true, c.now-saysLacksAfter, 0
+		if c.run(2 * time.Second); c.leads()[odd] > 0 {
+			t.Errorf("they lead %v", c.leads())
+		}
+	}
+}
+
+// The store goes down for all just after one member has begun a probe. The others notice a few seconds later.
+func TestNoLeaderMovesAsTheStoreGoesDownForAll(t *testing.T) {
+	c := newCluster(3, 24, 1)
+	c.run(time.Minute)
+	down := c.now
+	for _, m := range c.machines {
+		m.servedAt = down
+	}
+	c.machines[0].waitsSince, c.machines[0].servedAt = down-period/2, down-period
+	c.run(saysLacksAfter)
+	c.machines[0].lacksStore = true
+	c.run(3 * time.Second)
+	for _, m := range c.machines[1:] {
+		m.lacksStore, m.waitsSince = true, c.now-saysLacksAfter
+	}
+	if c.run(time.Minute); c.moves != 0 {
+		t.Errorf("%d leaders moved", c.moves)
 	}
 }
 

@@ -31,10 +31,25 @@ const (
 	// A member has waited for saysLacksAfter when it first says so. Its shards go only to a member whose last wait was
 	// shorter by storeRatio, so none moves while the store is slow for all.
 	saysLacksAfter, storeRatio = 2 * period, 3
+	// If the store has served one member this long after another began to wait, it is not down for all.
+	servedLater = period
 )
 
 // givesUpAll reports whether a member should be rid of all its shards and clients at once.
 func (m *member) givesUpAll() bool { return m.standsBack() || m.load.GetUnfit() == hasOtherStore }
+
+// aloneLacksStore reports whether the store keeps a member waiting though it has since served another, and promptly.
+// A commit may have waited 5 s for its link and must be saved within 10, so this needs no further patience.
+func (m *member) aloneLacksStore(other *member) bool {
+	waiting, served := milliseconds(m.load.GetStoreWaitingMs()), milliseconds(other.load.GetStoreServedMs())
+	return m.load.GetUnfit() == lacksStore && waiting >= max(saysLacksAfter, storeRatio*milliseconds(other.load.GetStoreWaitMs())) &&
+		served > 0 && other.heardAt-served >= m.heardAt-waiting+servedLater
+}
+
+func milliseconds(ms uint32) time.Duration { return time.Duration(ms) * time.Millisecond }
+
+// givesAllTo reports whether a member's shards should go to another at once, and not a few at a time.
+func (m *member) givesAllTo(to *member) bool { return m.givesUpAll() || m.aloneLacksStore(to) }
 
 func (m *member) cannotSave() bool {
 	return m.load.GetUnfit() == lacksStore || m.load.GetUnfit() == hasOtherStore
@@ -49,10 +64,10 @@ func (m *member) mayTakeFrom(from *member, now time.Duration) bool {
 
 // mustYieldTo reports whether a member should give its shards to another, whatever their loads.
 func (m *member) mustYieldTo(to *member) bool {
-	if m.givesUpAll() {
+	if m.givesAllTo(to) {
 		return true
 	}
-	lacked, othersWait := m.heardAt-m.hadStoreAt, time.Duration(to.load.GetStoreWaitMs())*time.Millisecond
+	lacked, othersWait := m.heardAt-m.hadStoreAt, milliseconds(to.load.GetStoreWaitMs())
 	return m.load.GetUnfit() == lacksStore && lacked >= storePatience && saysLacksAfter+lacked >= storeRatio*othersWait
 }
 
@@ -124,13 +139,16 @@ func (p *picture) tally() map[uint64]*tally {
 func (p *picture) bestMove(now time.Duration, tallies map[uint64]*tally, planned []bool) (best *candidate) {
 	for i, s := range p.shards {
 		from, failed := tallies[s.leader], s.asked != nil && now-s.askedAt < retryAfter
-		if from == nil || planned[i] || from.gave >= movesPerMember && !from.givesUpAll() || failed && !from.givesUpAll() {
+		if from == nil || planned[i] {
 			continue
 		}
 		cost := leadingCost + s.rate
 		for _, id := range s.reported.GetKeepingUp() {
 			to := tallies[id]
-			if to == nil || to.took >= movesPerMember && !from.givesUpAll() || !to.mayTakeFrom(from.member, now) {
+			if to == nil || !to.mayTakeFrom(from.member, now) {
+				continue
+			}
+			if (failed || max(from.gave, to.took) >= movesPerMember) && !from.givesAllTo(to.member) {
 				continue
 			}
 			mustYield := from.mustYieldTo(to.member)
