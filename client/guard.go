@@ -120,7 +120,7 @@ func (g *tryGuard) judgeSilence(w *watch) {
 		} else if silent >= g.patience || signs == 0 && silent >= listingDoubtLimit && others.foundPromptly() {
 			g.end(errSilent)
 		} else if g.haste != nil && signs == 0 && silent == listingDoubtLimit-probePatience {
-			others = g.haste.client.searchAfter(g, g.node)
+			others = g.haste.client.searchAfter(g, g.node, 0)
 			g.haste.search.Store(others)
 		}
 	}

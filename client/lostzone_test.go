@@ -68,3 +68,37 @@ func TestAListingPassesOverTheOtherNodesOfALostZone(t *testing.T) {
 		took(t, since, 400*time.Millisecond, 550*time.Millisecond)
 	})
 }
+
+// A node that has once been late is given 1.5 s. But the other members do not wait so long, and their pings show it.
+func TestAResultLeavesANodeThatWasLateOnceItsShardsHaveMoved(t *testing.T) {
+	const never = time.Minute
+	for movesAfter, leavesAfter := range map[time.Duration]time.Duration{
+		400 * time.Millisecond: 700 * time.Millisecond, time.Second: time.Second, never: 1450 * time.Millisecond,
+	} {
+		script(t, 6, func(t *testing.T, cluster *scripted.Cluster, c *client.Client) {
+			cluster.Nodes[0].Leads.Store(0b01)
+			cluster.Nodes[3].Leads.Store(0b10)
+			commit := startCommit(t.Context(), c)
+			frame := cluster.Expect("commit")
+			for _, n := range cluster.Nodes {
+				n.Silent.Store(true)
+			}
+			time.Sleep(520 * time.Millisecond)
+			for _, n := range cluster.Nodes {
+				n.Silent.Store(false)
+			}
+			frame.Answer(scripted.Verdict(committed))
+			must(t, commit)
+			time.Sleep(60 * time.Millisecond)
+
+			commit = startCommit(t.Context(), c)
+			cluster.Expect("commit")
+			since := loseZone(cluster)
+			defer time.AfterFunc(movesAfter, func() { cluster.Nodes[4].Leads.Store(0b01) }).Stop()
+			frame = cluster.Expect("commit")
+			took(t, since, leavesAfter-100*time.Millisecond, leavesAfter+200*time.Millisecond)
+			frame.Answer(scripted.Verdict(committed))
+			must(t, commit)
+		})
+	}
+}

@@ -25,6 +25,6 @@ Both were measured together, so the starts beside a lost zone owe something to e
 
 ## What is left
 
-- **Commits of 1.3 to 1.7 s remain.** The likely cause is that a client which has lately seen 400 ms of silence bears 1.5 s, and at this load the control has such gaps. That rule keeps overloaded nodes from passing their clients round, so it was left alone.
+- **Commits of 1.3 to 1.7 s remain.** The likely cause is that a client which has lately seen 400 ms of silence bears 1.5 s, and at this load the control has such gaps. That rule keeps overloaded nodes from passing their clients round, so it was left alone. The members had [such a rule too](bugs/one-short-pause-put-off-a-failover.md), and both have since been narrowed.
 - **A listing takes about 1 s beside a lost zone,** against 0.5 s beside a frozen leader of three. The likely cause is a listing that is relayed to a silent member, whose connection is given up after a second. It was not traced.
 - **A frozen leader's 400 ms** is the election timeout of 325 ms and a little more. A shorter one was not tried, since the control's own slowest commit takes 140 to 390 ms.

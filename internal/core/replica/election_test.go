@@ -51,6 +51,27 @@ func TestTheFirstMemberLeadsANewGroup(t *testing.T) {
 	}
 }
 
+// Members that share a host, or whose collectors run together, are all late now and then.
+func TestOneShortPauseOfAllHardlyPutsOffTheNextFailover(t *testing.T) {
+	for _, pause := range []time.Duration{150 * ms, 300 * ms} {
+		var took []time.Duration
+		for seed := range uint64(40) {
+			w := running(t, seed, 3)
+			for _, n := range w.nodes {
+				n.pausedUntil = w.now + pause
+			}
+			w.run(pause + time.Second)
+			old, began := w.leader(), w.now
+			old.pausedUntil = w.now + time.Minute
+			w.require(t, w.runUntil(2*time.Second, func() bool { return w.leader() != nil && w.leader() != old }), "the leader was not replaced")
+			took = append(took, w.now-began)
+		}
+		if slices.Sort(took); took[36] > 600*ms+pause {
+			t.Errorf("after a pause of %v, a tenth of the elections took %v or more", pause, took[36])
+		}
+	}
+}
+
 func TestAFailedLeaderIsSoonReplaced(t *testing.T) {
 	for name, fail := range map[string]func(*world, *node){
 		"dead":        func(_ *world, n *node) { n.crash() },

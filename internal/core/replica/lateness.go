@@ -1,10 +1,6 @@
 package replica
 
-import (
-	pb "go.etcd.io/raft/v3/raftpb"
-
-	"github.com/quarrystone/tamp/internal/core/timing"
-)
+import pb "go.etcd.io/raft/v3/raftpb"
 
 // A job's start takes several turns of its leader, so one that has a turn only now and then must give up the lead, though it keeps
 // its term. But a handover makes every door resend, and where all members are short of CPU that only adds to the load.
@@ -31,8 +27,8 @@ func (r *Replica) hurryHandover(to *peer) {
 // slackFor returns how much longer than usual a peer may be silent. Where both miss their turns, an election would gain nothing.
 // A member that is on time gives none, and so replaces a starved leader as soon as ever.
 func (r *Replica) slackFor(p *peer) uint64 {
-	if p.late && r.lateness.Late() {
-		return timing.StarvedSlackTicks
+	if p.late {
+		return r.lateness.SlackTicks()
 	}
 	return 0
 }

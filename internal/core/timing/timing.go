@@ -27,7 +27,7 @@ const (
 	MaxRepeatedTicks = 56
 	// SuddenRepeatedTicks replaces that for a leader that was prompt until it stopped, and so is more likely stuck than busy.
 	SuddenRepeatedTicks = 16
-	// StarvedSlackTicks is how much longer two members bear each other's silence while both are short of CPU.
+	// StarvedSlackTicks is how much longer, at most, two members bear each other's silence while both are short of CPU.
 	StarvedSlackTicks = 40
 )
 
