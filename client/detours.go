@@ -104,6 +104,7 @@ func (s *session) steer() {
 			delete(s.detours, c)
 		}
 	}
+	s.declineAcrossSplit(allWays, &later)
 	if len(allWays) == 0 {
 		return
 	}
@@ -116,6 +117,33 @@ func (s *session) steer() {
 			if d := s.copyTo(via, c, &later); c.kind != pollKind {
 				c.id, d.away = 0, true
 			}
+		}
+	}
+}
+
+// declineAcrossSplit acts once for each shard that a split takes away. That shard may have granted a job to a poll, though the
+// door never heard of it, and the job would then wait for its lease to end. So the polls are declined on the other sides, and asked anew.
+// The session may have declined some just before it knew of the split, so those go too.
+func (s *session) declineAcrossSplit(ways []*session, later *errands) {
+	before := s.splitFrom
+	if s.splitFrom = s.client.router.sides.onlyElsewhere(s.stream); s.splitFrom&^before == 0 {
+		return
+	}
+	var polls []uint64
+	for id, sent := range s.sent.all {
+		if c := sent.call; c.kind == pollKind && c.id == id && !c.over {
+			polls = append(polls, id)
+		}
+	}
+	declines := s.lastDeclines
+	if len(polls) > 0 {
+		s.requeue(s.stream, polls)
+		declines = slices.Concat(declines, s.lastDeclines)
+	}
+	for _, via := range ways {
+		for _, decline := range declines {
+			other := newPatientCall(decline, ignore)
+			*later = append(*later, func() { via.ask(other) })
 		}
 	}
 }

@@ -68,7 +68,10 @@ type session struct {
 	resting  restingCalls
 	detours  map[*call]*detour
 	pollTurn int
-	trouble  error // Why the last stream ended, until a node serves again.
+	// splitFrom has the shards that only other sessions reached at the last tick, and lastDeclines the latest declines of lost polls.
+	splitFrom    uint64
+	lastDeclines []*tampv1.Call
+	trouble      error // Why the last stream ended, until a node serves again.
 }
 
 func newSession(c *Client) *session {
@@ -261,8 +264,12 @@ func (s *session) requeue(st *stream, ids []uint64) {
 			again = append(again, c)
 		}
 	}
+	if len(polls) > 0 {
+		s.lastDeclines = nil
+	}
 	for chunk := range slices.Chunk(polls, maxDeclined) {
-		declines = append(declines, newPatientCall(declineCall(st.nonce, chunk), ignore))
+		decline := declineCall(st.nonce, chunk)
+		declines, s.lastDeclines = append(declines, newPatientCall(decline, ignore)), append(s.lastDeclines, decline)
 	}
 	s.queue = slices.Concat(declines, again, s.queue)
 	s.signal()

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"math/bits"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -119,6 +120,16 @@ func (s *sides) ways(st *stream, shards uint64) (ways []*session) {
 		}
 	}
 	return ways
+}
+
+// onlyElsewhere returns the shards that a stream misses and another session reaches.
+func (s *sides) onlyElsewhere(st *stream) (shards uint64) {
+	for missed := st.reach().misses; missed != 0; missed &= missed - 1 {
+		if shard := bits.TrailingZeros64(missed); len(s.ways(st, 1<<shard)) > 0 {
+			shards |= 1 << shard
+		}
+	}
+	return shards
 }
 
 // holds reports whether a stream would gain nothing by moving, since it only listens, or no other node reaches its shards and more.

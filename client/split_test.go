@@ -29,6 +29,7 @@ type halves struct {
 	jobs, renewals [2]int
 	polls          []scripted.Frame // Each has one call.
 	tokens         uint64
+	declines       []scripted.Frame // The same.
 }
 
 func withHalves(t *testing.T, test func(*testing.T, *halves, *client.Client), changes ...func(*halves, *client.Config)) {
@@ -85,6 +86,7 @@ func (h *halves) serve(frame scripted.Frame) {
 			h.polls = slices.DeleteFunc(h.polls, func(poll scripted.Frame) bool {
 				return poll.Session == call.GetDecline().GetSession() && slices.Contains(call.GetDecline().GetPolls(), poll.Calls[0].GetId())
 			})
+			h.declines = append(h.declines, one)
 			one.Answer(&tampv1.Answer{})
 		case (*frame.Node.Epochs.Load())[shard] == 0:
 			time.AfterFunc(time.Second, func() { frame.Node.Elsewhere.Store((*frame.Node.Epochs.Load())[shard] == 0) })
