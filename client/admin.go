@@ -238,9 +238,10 @@ func directChange[Request, Response any](ctx context.Context, c *Client, address
 // direct makes one try on one node.
 func direct[Request, Response any](ctx context.Context, c *Client, address string, method unaryMethod[Request, Response], request *Request) (*Response, error) {
 	var n *node
-	// A connection that is backing off repeats its last error, though the node may be back.
+	// A connection that is backing off, or pausing before it dials, repeats its last error, though the node may be back.
 	usable := func(n *node) bool {
-		return n.address == address && n.connection(ctx).GetState() != connectivity.TransientFailure
+		conn := n.connection(ctx)
+		return n.address == address && conn.GetState() != connectivity.TransientFailure && conn.pausing(ctx) == nil
 	}
 	nodes := c.nodes()
 	if i := slices.IndexFunc(nodes, usable); i >= 0 {

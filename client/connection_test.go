@@ -122,3 +122,26 @@ func TestASessionWaitsForOnlyOneIdleConnectionThatHasDied(t *testing.T) {
 		}
 	})
 }
+
+func TestANodesStatusIsAskedForAnewJustAfterAFailure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := scripted.New(t, 1)
+		var down atomic.Bool
+		c := cluster.Client(func(config *client.Config) {
+			config.DialOptions = append(config.DialOptions, grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+				if down.Load() {
+					return nil, errUnavailable
+				}
+				return cluster.Nodes[0].Dial(ctx)
+			}))
+		})
+		down.Store(true)
+		if _, err := c.NodeStatus(t.Context(), cluster.Nodes[0].Address); err == nil {
+			t.Fatal("a dead node answered")
+		}
+		down.Store(false)
+		if _, err := c.NodeStatus(t.Context(), cluster.Nodes[0].Address); err != nil {
+			t.Error(err)
+		}
+	})
+}
