@@ -7,6 +7,8 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 - [Long keys in small blocks left many small sstables](long-keys-left-small-sstables.md)
 - [A merge of sstables ignored the level of compression](sstables-kept-their-level.md)
 - [A deletion waited for a file with older annotations of times](a-deletion-waited-for-older-times.md)
+- [One short pause put off the next failover by a second](one-short-pause-put-off-a-failover.md)
+- [A node's status repeated an old failure](a-nodes-status-repeated-an-old-failure.md)
 - [Each change of leader let a deep cell grow](each-change-of-leader-let-a-deep-cell-grow.md)
 - [Many deep tables starved the cold ones](many-deep-tables-starved-the-cold-ones.md)
 - [A restore from a lagging copy lost merged rows](a-lagging-copy-loses-merged-rows.md)
@@ -658,7 +660,7 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 - [Removing uploads deleted objects that only looked like one](removing-uploads-went-by-names.md)
 - [The simulator compared two forms of one snapshot](the-simulator-compared-two-forms-of-one-snapshot.md)
 - [The simulator looked for erased files in a store that was lost](the-simulator-looked-for-erased-files-in-a-lost-store.md)
-- [A split strands a grant (open)](a-split-strands-a-grant.md)
+- [A split stranded a grant](a-split-strands-a-grant.md)
 - [An annex that did not fit was tried for ever](an-annex-that-did-not-fit-was-tried-for-ever.md)
 - [A backup's export missed a handover](a-backups-export-missed-a-handover.md)
 - [A copy of the bucket kept released files](a-copy-of-the-bucket-keeps-released-files.md)

@@ -43,3 +43,22 @@ So there is no clear gain at the higher load. Either way some 300 jobs a second 
 **Cost.** A leader that hangs while all are starved is replaced a second later.
 
 **Tests.** `TestAResultIsNotMovedFromOneStarvedDoorToTheNext`, `TestMembersThatAreAllStarvedDoNotDeposeEachOther`, `TestLateEchoesSendClientsElsewhereOnlyIfAnotherDoorsAreEarlier`.
+
+## Why a starved cluster acknowledged nothing for 30 s
+
+A model saw that under the race detector, at 20 runnable threads for each core, and suspected elections that kept restarting. Another reproduced it without the detector, at 219536b0.
+Three coordinators shared one core with four busy loops, at various nice values, under `tamp-lab bench cycle --rate 50 --listings 0` for 45 s. Each figure is of one run, on a busy machine.
+
+| Cores that the three got together | Jobs in each 5 s | The same, if clients never leave a node | Highest term |
+| --- | --- | --- | --- |
+| 0.017 | None for 30 s | Not run | 3 |
+| 0.04 | None for 30 s, in two runs | 0 to 4 | 2 and 6; 1 where clients stayed |
+| 0.07 | 0 to 46 | 7 to 37 | 1; 3 where clients stayed |
+| 0.11 | 18 to 94 | Not run | 1 |
+
+**The cause is upkeep.** Three idle coordinators use about 0.05 cores, for the ticks and heartbeats of 24 shards. With less than that, nothing is left for calls. The race detector makes that upkeep several times dearer.
+
+**Two wrong guesses.** Elections did not keep restarting: most shards had one at most. And clients do go round the nodes, since they give a new stream only 750 ms, but clients that never left did hardly better.
+Freezing each coordinator for 1 to 2 s at a time, with 50 ms in between, showed the same: one election for each shard at most, and 10 to 25 s with hardly a job even if clients stayed. A commit needs four turns of three processes, one after another.
+
+No fix was built. It would take heartbeats that slow down with the machine, or one for all of a member's shards.
