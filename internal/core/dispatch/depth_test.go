@@ -279,9 +279,9 @@ func TestChangesOfLeaderDoNotLetADeepCellGrow(t *testing.T) {
 			}
 		},
 	} {
-		depthAfter := func(changes int) int {
+		depthAfter := func(changes, turns int) int {
 			r := newRig(t, nil, "t")
-			for turn := range 30 {
+			for turn := range turns {
 				if turn < changes {
 					r.lead()
 				}
@@ -290,9 +290,16 @@ func TestChangesOfLeaderDoNotLetADeepCellGrow(t *testing.T) {
 			}
 			return r.runsInWindow0()
 		}
-		steady, changing := depthAfter(0), depthAfter(30)
+		steady, changing := depthAfter(0, 30), depthAfter(30, 30)
+		if runs := depthAfter(6, 6); name == "one slot" && runs > 1100 {
+			t.Errorf("after six changes, the cell has %d runs", runs)
+		}
 		// Each leader lets a few ingests in before it has read the cell. With no job at all, nothing takes those away.
-		if steady > 1100 || changing > steady+30*DefaultTargetRuns/5 {
+		most := steady + 30*DefaultTargetRuns/5
+		if name == "one slot" {
+			most = steady + DefaultTargetRuns/2
+		}
+		if steady > 1100 || changing > most {
 			t.Errorf("%s: the cell has %d runs, and %d under one leader", name, changing, steady)
 		}
 	}
