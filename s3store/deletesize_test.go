@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/quarrystone/tamp/internal/proof/known"
 )
 
 func TestAServerThatIsSlowForEachKeyGetsShorterBatches(t *testing.T) {
@@ -53,56 +55,89 @@ func TestAServerThatIsSlowForEachKeyGetsShorterBatches(t *testing.T) {
 	})
 }
 
-// Each request holds one of the store's disks, a batch for all its keys. Three nodes each want eight pages deleted at once.
+// A diskStore serves in order of arrival. Each request holds one of its disks, a batch for all its keys.
+type diskStore struct {
+	disks           chan struct{}
+	perKey, deleted atomic.Int64
+}
+
+func (d *diskStore) serve(w http.ResponseWriter, r *http.Request) {
+	var batch struct{ Object []struct{ Key string } }
+	if r.Method == http.MethodHead {
+		w.Header().Set("Content-Length", "0")
+	} else {
+		_ = xml.NewDecoder(r.Body).Decode(&batch)
+	}
+	d.disks <- struct{}{}
+	sleep(r.Context(), 5*time.Millisecond+time.Duration(d.perKey.Load()*int64(len(batch.Object))))
+	<-d.disks
+	d.deleted.Add(int64(len(batch.Object)))
+	if r.Method == http.MethodPost {
+		_ = xml.NewEncoder(w).Encode(struct {
+			XMLName xml.Name `xml:"DeleteResult"`
+			Deleted any
+		}{Deleted: batch.Object})
+	}
+}
+
+// longestLook has three nodes each want eight pages deleted at once, and times another process's looks.
+func (d *diskStore) longestLook(t *testing.T, lasting time.Duration) (longest time.Duration) {
+	t.Helper()
+	var page []string
+	for i := range PageSize {
+		page = append(page, fmt.Sprint("root/", i))
+	}
+	look := func(ctx context.Context, s *Store) error {
+		_, err := s.Stat(ctx, "root/link")
+		return err
+	}
+	for range 3 {
+		s := openInProcess(t, d.serve)
+		s.timeout = 5 * time.Minute
+		defer repeat(t, 8, func(ctx context.Context) error {
+			return s.Delete(BeforeRetry(InBackground(ctx), func() error { return look(ctx, s) }), page)[page[0]]
+		})()
+	}
+	other := openInProcess(t, d.serve)
+	other.timeout = time.Hour
+	for end := time.Now().Add(lasting); time.Now().Before(end); time.Sleep(time.Second / 4) {
+		began := time.Now()
+		if err := look(t.Context(), other); err != nil {
+			t.Error(err)
+		}
+		longest = max(longest, time.Since(began))
+	}
+	return longest
+}
+
 func TestBackgroundDeletesFillAStoreThatIsSlowForEachKeyButNotItsQueue(t *testing.T) {
 	t.Parallel()
-	const perKey, seconds = 10 * time.Millisecond, 15
-	for _, count := range []int{2, 16} {
+	const perKey, lasting = 10 * time.Millisecond, 15 * time.Second
+	for _, disks := range []int{2, 16} {
 		synctest.Test(t, func(t *testing.T) {
-			disks := make(chan struct{}, count)
-			var deleted atomic.Int64
-			serve := func(w http.ResponseWriter, r *http.Request) {
-				var batch struct{ Object []struct{ Key string } }
-				if r.Method == http.MethodHead {
-					w.Header().Set("Content-Length", "0")
-				} else {
-					_ = xml.NewDecoder(r.Body).Decode(&batch)
-				}
-				disks <- struct{}{}
-				sleep(r.Context(), 5*time.Millisecond+perKey*time.Duration(len(batch.Object)))
-				<-disks
-				deleted.Add(int64(len(batch.Object)))
-				if r.Method == http.MethodPost {
-					_ = xml.NewEncoder(w).Encode(struct {
-						XMLName xml.Name `xml:"DeleteResult"`
-						Deleted any
-					}{Deleted: batch.Object})
-				}
+			store := &diskStore{disks: make(chan struct{}, disks)}
+			store.perKey.Store(int64(perKey))
+			if wait := store.longestLook(t, lasting); wait > 8*time.Second {
+				t.Errorf("with %d disks, a look took %v", disks, wait)
 			}
-			var page []string
-			for i := range PageSize {
-				page = append(page, fmt.Sprint("root/", i))
-			}
-			look := func(ctx context.Context, s *Store) error {
-				_, err := s.Stat(ctx, "root/link")
-				return err
-			}
-			for range 3 {
-				s := openInProcess(t, serve)
-				defer repeat(t, 8, func(ctx context.Context) error {
-					return s.Delete(BeforeRetry(InBackground(ctx), func() error { return look(ctx, s) }), page)[page[0]]
-				})()
-			}
-			other := openInProcess(t, serve)
-			for end := time.Now().Add(seconds * time.Second); time.Now().Before(end); time.Sleep(time.Second / 4) {
-				began := time.Now()
-				if err := look(t.Context(), other); err != nil || time.Since(began) > 8*time.Second {
-					t.Errorf("with %d disks, a look took %v: %v", count, time.Since(began), err)
-				}
-			}
-			if most := int64(count) * int64(seconds*time.Second/perKey); deleted.Load() < most*2/3 {
-				t.Errorf("%d disks deleted %d keys, and could have deleted %d", count, deleted.Load(), most)
+			if most := int64(disks) * int64(lasting/perKey); store.deleted.Load() < most*2/3 {
+				t.Errorf("%d disks deleted %d keys, and could have deleted %d", disks, store.deleted.Load(), most)
 			}
 		})
 	}
+}
+
+// The pages that are in flight must end before any read can show the change.
+func TestKnownBugAStoreThatSlowsSharplyHoldsLooksBehindWholePages(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		store := &diskStore{disks: make(chan struct{}, 1)}
+		store.perKey.Store(int64(100 * time.Microsecond))
+		time.AfterFunc(3*time.Second, func() { store.perKey.Store(int64(20 * time.Millisecond)) })
+		var wrong error
+		if wait := store.longestLook(t, 10*time.Second); wait > 10*time.Second {
+			wrong = fmt.Errorf("a look took %v", wait)
+		}
+		known.Bug(t, wrong)
+	})
 }

@@ -10,4 +10,6 @@
 
 **Test.** `TestBackgroundDeletesFillAStoreThatIsSlowForEachKeyButNotItsQueue`. On real processes the slowest append then took 1.3 s, and no commit was unsaved for over 3 s.
 
-**Cost.** After 30 s with no deletes, a store like SeaweedFS takes a few seconds to get their full number again. A store that becomes ten times slower while pages are in flight still gets those pages.
+**Cost.** After 30 s with no deletes, a store like SeaweedFS takes a few seconds to get their full number again.
+
+**Still open.** A store that became fifty times slower in the middle of a backlog held other requests for up to 28 s, behind the pages that were in flight. A bound on a node's keys in flight would have to be about a thousand to prevent that, and SeaweedFS needs twice as many to reach its speed. A bound that follows the time of the deletes themselves was not tried.

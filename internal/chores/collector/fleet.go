@@ -35,6 +35,9 @@ type openRound struct {
 
 // begin hands a round's large outputs and heirs to the workers, if any offer to read them.
 func (r *replaced) begin(ctx context.Context, store *site, round *Round) (*openRound, error) {
+	if store != nil && store.turn != r.readIn {
+		r.readIn, r.soundHeirs, r.soundKept = store.turn, nil, nil
+	}
 	if r.soundHeirs == nil || len(r.soundHeirs) > maxSoundHeirs {
 		r.soundHeirs = map[string]reading{}
 	}

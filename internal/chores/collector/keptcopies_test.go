@@ -155,6 +155,23 @@ func TestTheRoundsOfABacklogShareOneGatheringOfABackupsFiles(t *testing.T) {
 	})
 }
 
+func TestAReadingOfABackupsFileInAnEarlierTurnDoesNotCount(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.ingest("t", 2)
+		w.saveBackup(1)
+		kept, later := w.merge("t"), w.ingest("t", 1)[0]
+		w.saveBackup(2)
+		w.dropRows("t")
+		w.with(func() { w.damaged = later })
+		w.endBackup(1)
+		time.Sleep(time.Minute + heldRest/2)
+		w.wantGarbage("t", 2, 2)
+		w.with(func() { w.turn, w.damaged = "the next", kept })
+		time.Sleep(time.Minute)
+		w.wantGarbage("t", 2, 2)
+	})
+}
+
 // The rounds of a backlog share one reading. A job's inputs need only the files from its own token on.
 func TestADamagedCopyInABackupHoldsExactlyTheEarlierJobsOfALongBacklog(t *testing.T) {
 	const jobs, damaged = 3 * dueRoundFiles / 2, 5 * dueRoundFiles / 4
