@@ -105,6 +105,14 @@ func TestAnExcuseCoversOnlyWhatItExplains(t *testing.T) {
 			}
 			s.produceRows(s.begin(), 2, 7, sequenceUsed)
 		}},
+		{"a replay goes uncompared beside a blamed file only until that is merged", "replay not compared", func(s *script, excused bool) {
+			bad := s.ingest()
+			s.produceRows(s.begin(), 1, 7, committed)
+			if s.fail("w", 1, tampv1.ReleaseCause_RELEASE_CAUSE_BAD_INPUT, bad); !excused {
+				s.merge(bad)
+			}
+			s.produceRows(s.begin(), 1, 7, sequenceUsed)
+		}},
 		{"other rows go uncompared only after the first step", "replay not compared", func(s *script, excused bool) {
 			for sequence := range uint64(34) {
 				s.produceRows(s.begin(), sequence+1, 7, committed)

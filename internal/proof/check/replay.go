@@ -28,7 +28,7 @@ func (c *Checker) answersOnlyComparable(l *lease, answered use) bool {
 	t := l.table
 	return !slices.ContainsFunc(l.judgedBy(answered), func(r *result) bool {
 		original := certainOf(t.originalsOf(r))
-		if original == nil || t.mayHaveForgotten(r, answered) || c.mayHaveRemovedFileBetween(original, answered) || t.mayHaveBadFileIn(r.cells, answered) {
+		if original == nil || t.mayHaveForgotten(r, answered) || c.mayHaveRemovedFileBetween(original, answered) || t.mayHaveBadFileWith(r, answered) {
 			return true
 		}
 		return !r.isSameAs(original.result) && (!r.differsFrom(original.result) || t.mayHaveExpired(r, answered.received))
@@ -43,12 +43,23 @@ func (c *Checker) mayHaveRemovedFileBetween(original *lease, answered use) bool 
 	})
 }
 
-// mayHaveBadFileIn reports whether a worker had blamed a file of some cells before an answer. A replay's rows may be only in that file.
-func (t *table) mayHaveBadFileIn(cells []*cellKey, answered use) bool {
-	blames := func(u use) bool { return u.badPath != "" && u.sent <= answered.received }
-	return slices.ContainsFunc(cells, func(cell *cellKey) bool {
-		return slices.ContainsFunc(t.attempts[cell], func(l *lease) bool { return slices.ContainsFunc(l.uses, blames) })
-	})
+// mayHaveBadFileWith reports whether a replay's rows may have been only in a file that a worker had blamed before an answer.
+func (t *table) mayHaveBadFileWith(r *result, answered use) bool {
+	hadMerged := func(l *lease) bool {
+		return l.slice == nil && !l.leavesInputs() && l.acknowledged.answered() && l.acknowledged.received < r.first.sent
+	}
+	for i, cell := range r.cells {
+		for _, l := range t.attempts[cell] {
+			for _, f := range l.inputs {
+				blames := func(u use) bool { return u.badPath == f.object.path && u.sent <= answered.received }
+				overlaps := func(own *file) bool { return own.overlaps(f.keyRange) }
+				if slices.ContainsFunc(l.uses, blames) && slices.ContainsFunc(r.runs[i].files, overlaps) && !slices.ContainsFunc(f.takers, hadMerged) {
+					return true
+				}
+			}
+		}
+	}
+	return false
 }
 
 func (r *result) rowsByCell() map[cellKey]uint64 {
