@@ -759,6 +759,7 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 - [A rebuild put rows with equal keys in another order](a-rebuild-reordered-rows.md)
 - [A rebuild took a damaged ancestor for sound](a-rebuild-took-a-damaged-ancestor-for-sound.md)
 - [A rebuild's advice doubled rows](a-rebuilds-advice-doubled-rows.md)
+- [A sweep heard of one rollback at a time](a-sweep-heard-of-one-rollback-at-a-time.md)
 - [A rebuild reorders a key that two lost files share](a-rebuild-reorders-a-key-that-two-lost-files-share.md)
 - [An upsert that spanned the end of an upgrade could double a key](an-upsert-that-spanned-an-upgrade-doubled-a-key.md)
 - [A second rewind reordered a merge's inputs](a-second-rewind-reordered-a-merges-inputs.md)

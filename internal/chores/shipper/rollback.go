@@ -1,10 +1,10 @@
 package shipper
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/quarrystone/tamp/internal/chores"
 	"github.com/quarrystone/tamp/internal/chores/chain"
@@ -74,16 +74,27 @@ func (s *Shipper) ConfirmSweep(ctx context.Context) (chainstate.State, error) {
 			return decided, err
 		}
 	}
-	return decided, s.eachOtherShard(func(other uint32) error {
+	return decided, s.hearOthers(ctx, decided)
+}
+
+// hearOthers takes in every shard's news before it fails. Each piece of news would otherwise cost a sweep, and a longer rest after it.
+func (s *Shipper) hearOthers(ctx context.Context, decided chainstate.State) error {
+	var outdated atomic.Bool
+	err := s.eachOtherShard(func(other uint32) error {
 		theirs, err := chores.AskChain(ctx, s.shard, other)
 		if news := theirs.RollbackIn(other); err == nil && !decided.HasHeard(news) {
-			return cmp.Or(s.tellOfRollback(ctx, s.id, news), errRolledBack)
+			outdated.Store(true)
+			return s.tellOfRollback(ctx, s.id, news)
 		}
 		if after := theirs.GetSilentAfter(); other == catalog.ClusterShard && !decided.HasHeardOfSilence(after) {
 			return s.tellOfSilence(ctx, s.id, after)
 		}
 		return err
 	})
+	if err == nil && outdated.Load() {
+		return errRolledBack
+	}
+	return err
 }
 
 func (s *Shipper) tellOfRollback(ctx context.Context, shard uint32, news *wire.Rollback) error {
