@@ -143,7 +143,7 @@ These explain why Tamp has its present shape. Read [Architecture](../docs/archit
 | [One merge loop](one-merge-loop.md) | What does it cost for all formats to share a loop? |
 | [Merging sstables by blocks](sstables-by-blocks.md) | Why does Tamp read and write Pebble's blocks itself? |
 | [Copying row groups](copying-row-groups.md) | How much of a Parquet merge can be left undone? |
-| [A search by numbers](a-search-by-numbers.md) | What takes a quarter from a worker's CPU on metrics, and what did not? |
+| [A search by numbers](a-search-by-numbers.md) | What makes a worker's merges of metrics cheaper, and what did not? |
 | [Repeats that lie far apart](repeats-far-apart.md) | Why did a merge make text many times as large, and what keeps it small? |
 | [Moving values by batch](moving-by-batch.md) | What is left to gain in Parquet merges that can copy little? |
 | [Copying sstables' blocks](copying-sstable-blocks.md) | How can a merge skip the rows that it does not change, and still check them? |

@@ -25,7 +25,7 @@ The first key lets a cursor stand in the tournament without reading its block. W
 
 ## What each change gains
 
-`BenchmarkSstables` in `internal/proof/lab/samples` merges ten files of 2 MB in memory. These are CPU nanoseconds for each row, from single runs on a machine so busy that each figure is about twice a quiet one, and varies by a tenth.
+`BenchmarkSstables`, which is now `BenchmarkMerges` in `internal/proof/lab/samples`, merges ten files of 2 MB in memory. These are CPU nanoseconds for each row, from single runs on a machine so busy that each figure is about twice a quiet one, and varies by a tenth.
 
 | | Time first | With 1 late row in 10,000 | Series first | Its growth |
 | --- | --- | --- | --- | --- |

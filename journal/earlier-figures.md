@@ -125,3 +125,15 @@ These are `burst --packs --flush 500 --kill-leader-after 8s`. Commit p99 was at 
 | 40,000 jobs, at commit cccdc531 | 556 to 618 | 589 to 684 |
 
 A time limit ended five of the six runs of 40,000 jobs after their garbage had gone, but before their checks of the store and the rows were complete. The one that gave 618 passed its checks.
+
+## A backfill of large files, in the sixth release
+
+This is `metrics --cells 28 --deep-cells 4 --deep-files 100`, with the same three seeds for both releases.
+
+| | The sixth release | The fifth release |
+| --- | --- | --- |
+| Files retired a second, until the garbage is gone | 29 to 34 | 21 to 28 |
+| Workers' CPU seconds for each GB | 25 to 31 | 37 to 44 |
+| Dollars of requests for a million GB, at S3's prices (target half, **missed**) | 2,460 to 3,100 | 2,700 to 3,140 |
+| Bytes that merges wrote, for each byte ingested | 0.99 | 1.01 to 1.03 |
+| Runs that a read of a cell opens at the end | 1 | 1 |
