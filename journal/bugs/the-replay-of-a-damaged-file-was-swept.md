@@ -11,4 +11,4 @@
 **Cost.** An operator must resume deleting afterwards.
 
 **A replay before the first rebuild** was still swept, since nobody had told the cluster of the damage. A replay nearly always has its original's size. So before the sweep deletes an orphan, it now [checks the earlier live files of that size](../../internal/chores/collector/replays.go), and keeps the orphan if one is damaged (`TestAReplayOfADamagedFileStaysThoughNobodyKnowsOfTheDamage`).
-That costs about one check for each replayed file, and a second walk through a table that has orphans. It does not help a replay in a pack, or one of rows that have been merged since. To let every replay take its original's place would need no check, but would cancel the cell's merges each time a writer restarts.
+That costs about one check for each replayed file, and a second walk through a table that has orphans. It does not help a replay in a pack, or one of rows that have been merged since. Nor does it look past the latest nine files of that size for one orphan, which a model showed with batches of one size. To let every replay take its original's place would need no check, but would cancel the cell's merges each time a writer restarts.
