@@ -68,6 +68,7 @@ These explain why Tamp has its present shape. Read [Architecture](../docs/archit
 | Entry | Question |
 | --- | --- |
 | [Numbered tiers, and merges in parts](choosing-merges.md) | Which runs are merged together, and how is a large merge divided? |
+| [The cycle after the fixes](the-cycle-after-the-fixes.md) | Did the fixes after the sixth release slow the coordinators? |
 | [Deep cells](deep-cells.md) | What bounds the runs that a read opens, when writers outrun the workers? |
 | [Planning by bytes](planning-by-bytes.md) | When is a merge worth its bytes? |
 | [A deep backlog merges wider](merging-wider.md) | When does a job take more runs than the fan-in? |

@@ -7,6 +7,7 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 - [Long keys in small blocks left many small sstables](long-keys-left-small-sstables.md)
 - [A merge of sstables ignored the level of compression](sstables-kept-their-level.md)
 - [A deletion waited for a file with older annotations of times](a-deletion-waited-for-older-times.md)
+- [Copies out of packs hold runs through an outage of the workers (open)](copies-held-runs-through-an-outage.md)
 - [One short pause put off the next failover by a second](one-short-pause-put-off-a-failover.md)
 - [A node's status repeated an old failure](a-nodes-status-repeated-an-old-failure.md)
 - [Each change of leader let a deep cell grow](each-change-of-leader-let-a-deep-cell-grow.md)

@@ -22,7 +22,7 @@ On real processes with 24 shards, a proxy held or refused one member's requests.
 | With the proof, while shard 0's leader decided | 10.0 s | 10.0 s |
 | And the member decides for itself | 9.2 s | 9.1 s |
 
-When all three lost the store, no leader moved.
+In three later runs that alternated with be3313b1, with requests that hung, it was 8.2 to 9.1 s against 19.4 to 20.3. When all three lost the store, no leader moved.
 
 **Cost.** A member that is served three times as slowly as another, and waits 2 s, gives up its shards 4 to 8 s sooner than it did. A store that needs over 750 ms for a link is probed, with three requests a second from each member. A paused balancer still moves nothing.
 

@@ -11,4 +11,4 @@ This was first thought impossible, because a door answers a decline only once ev
 
 **Cost.** One more round of polls at each split.
 
-**Test.** `TestAPollFromBeforeASplitIsDeclinedOnTheOtherSide`.
+**Test.** `TestAPollFromBeforeASplitIsDeclinedOnTheOtherSide`. Four splits of real processes under the lab's workers did not show the bug even without the fix, so only that test shows the fix.

@@ -15,6 +15,8 @@ The slowest commit then took 1.4 s, against 0.34 s without the first pause.
 **Fix.** A member's extra patience is now the time that it has lately lost itself, which fades over 5 s and is still at most a second. So a starved cluster has the same slack as before, and one short pause buys little.
 A client that would wait 1.5 s pings the other nodes from 650 ms on. Their answers already say which shards they lead. Once one leads a shard that the silent node led, the client leaves.
 
+In three runs that alternated with be3313b1, that case's slowest commit fell from 1.33 to 1.39 s to 0.41 to 0.46 s. [Performance](../../docs/performance.md#failure-at-peak) has the rest. The two changes were not timed apart, and `peak --fault zone` was not run again.
+
 **Cost.** A starved cluster reaches its full slack only after a second of pauses. Clients of a starved node ping others from 650 ms of silence, where they began at 1,250.
 
 **Tests.** `TestOneShortPauseOfAllHardlyPutsOffTheNextFailover` and `TestAResultLeavesANodeThatWasLateOnceItsShardsHaveMoved`. `TestMembersThatAreAllStarvedDoNotDeposeEachOther` is unchanged.

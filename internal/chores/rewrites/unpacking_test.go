@@ -10,6 +10,7 @@ import (
 	"github.com/quarrystone/tamp/internal/core/rules"
 	"github.com/quarrystone/tamp/internal/packname"
 	"github.com/quarrystone/tamp/internal/proof/fakes/onebox"
+	"github.com/quarrystone/tamp/internal/proof/known"
 	"github.com/quarrystone/tamp/internal/wire"
 	tampv1 "github.com/quarrystone/tamp/proto/tamp/v1"
 )
@@ -92,6 +93,26 @@ func TestWorkersThatReturnMergePackedRunsAndDoNotCopyEach(t *testing.T) {
 		if jobs := c.workFor(2 * quiet); jobs > 25 || table.Info().GetRuns() != 1 {
 			t.Errorf("200 runs took %d jobs, and became %d", jobs, table.Info().GetRuns())
 		}
+	})
+}
+
+// The cell is written too slowly to fill a block before its first runs are due to be copied out.
+func TestKnownBugRunsThatComeInAnOutageAreHeldForCopies(t *testing.T) {
+	withPackedCluster(t, func(t *testing.T, c *packedCluster) {
+		table := c.create("t")
+		ingestPacked(table, 1, func(int) int64 { return 1000 })
+		time.Sleep(3 * quiet)
+		for range 40 {
+			ingestPacked(table, 1, oneCell)
+			time.Sleep(quiet / 2)
+		}
+		var wrong error
+		if jobs := c.workFor(4 * quiet); table.Info().GetRuns() != 2 {
+			t.Fatalf("two cells have %d runs", table.Info().GetRuns())
+		} else if jobs > 3 {
+			wrong = fmt.Errorf("two cells took %d jobs", jobs)
+		}
+		known.Bug(t, wrong)
 	})
 }
 
