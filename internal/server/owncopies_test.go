@@ -28,6 +28,8 @@ type namedStore struct {
 	store  *s3store.Store
 	// copies counts the store's copies of tables' files. It refuses the next so many.
 	copies, refusals atomic.Int32
+	// deniesCopies stands for keys that may write only the chain.
+	deniesCopies atomic.Bool
 }
 
 func newNamedStore(t *testing.T, name string) *namedStore {
@@ -43,6 +45,10 @@ func newNamedStore(t *testing.T, name string) *namedStore {
 	}
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if strings.HasSuffix(r.Header.Get("X-Amz-Copy-Source"), ".own") {
+			if c.deniesCopies.Load() {
+				http.Error(w, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
+				return
+			}
 			if c.refusals.Add(-1) >= 0 {
 				w.WriteHeader(http.StatusInsufficientStorage)
 				return
@@ -161,6 +167,18 @@ func TestACommitWaitsWhileItsFilesCannotBeCopied(t *testing.T) {
 	c.overHTTP(commit)
 	c.destroy(path)
 	c.wantReadable(1)
+}
+
+func TestACommitIsRefusedByNameIfTheCoordinatorMayNotCopy(t *testing.T) {
+	c := newNamedStore(t, "MinIO")
+	commit, _ := c.upload()
+	c.deniesCopies.Store(true)
+	expect(t, c.node, http.StatusForbidden, "Allow the coordinators PutObject", "POST", "/v1/commit", protojson.Format(commit))
+	c.deniesCopies.Store(false)
+	if verdict := c.overHTTP(commit); verdict.GetKind() != tampv1.VerdictKind_VERDICT_KIND_LATE {
+		t.Errorf("after the writer heard that nothing was committed, its commit gets %v", verdict)
+	}
+	c.wantReadable(0)
 }
 
 func TestNoFileIsCopiedThatWasWrittenOnceOrIsInAnAtomicStore(t *testing.T) {

@@ -140,12 +140,16 @@ func (s *Service) withCopies(ctx context.Context, t *copyTarget, call door.Call,
 		return call, nil
 	}
 	copies, err := s.copies.await(ctx, t.store, call.Result, commit)
-	if lost, is := errors.AsType[lostUploadError](err); is {
+	lost, isLost := errors.AsType[lostUploadError](err)
+	if isLost || errors.Is(err, fs.ErrPermission) {
 		// An earlier try may have made its copies in time, and be on its way. It cannot commit once the lease has ended.
 		answer := s.askAboutLease(ctx, call.Shard, &wire.Command{Op: &wire.Command_Release{Release: &tampv1.ReleaseRequest{Token: commit.Token}}})
-		if answer.GetVerdict().GetKind() == tampv1.VerdictKind_VERDICT_KIND_LATE {
+		switch ended := answer.GetVerdict().GetKind() == tampv1.VerdictKind_VERDICT_KIND_LATE; {
+		case ended && isLost:
 			answer.Verdict.Reason = lost.Error() + ", so the lease has ended: begin another ingest, and upload the files again"
-		} else if answer.Refusal == nil {
+		case ended:
+			answer = copyDenied(err)
+		case answer.Refusal == nil:
 			answer = nil
 		}
 		return call, answer
@@ -169,6 +173,13 @@ func (s *Service) askAboutLease(ctx context.Context, shard uint32, cmd *wire.Com
 
 func askAgain(reason string) *tampv1.Answer {
 	return &tampv1.Answer{Refusal: wire.Throttle(copyRetryMs, "%s", strings.ToValidUTF8(reason, "?")).Refusal}
+}
+
+// copyDenied is final, since only an operator can mend the permission.
+func copyDenied(err error) *tampv1.Answer {
+	return &tampv1.Answer{Refusal: wire.Refuse(tampv1.RefusalCode_REFUSAL_CODE_DENIED,
+		"nothing was committed. The commit does not say that its files were written once, so in this store the coordinator must copy them, "+
+			"but its keys may not: %s. Allow the coordinators PutObject under the whole root, or upgrade this client", strings.ToValidUTF8(err.Error(), "?")).Refusal}
 }
 
 // await returns a commit with the paths of its files' copies. A resend joins the copying that its first try began, since
