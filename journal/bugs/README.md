@@ -860,6 +860,7 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 - [The rewrites of a deletion starved merges](rewrites-starved-merges.md)
 - [Status said that all was well while no table was served](status-said-that-all-was-well-while-no-table-was-served.md)
 - [The collector swamped a slow store, and the cluster stopped](the-collector-swamped-a-slow-store.md)
+- [A reading from before files were held freed them](an-earlier-reading-freed-held-files.md)
 - [A reading of an heir or of a backup's file counted in a later turn](a-reading-outlasted-its-turn.md)
 - [A node took other nodes' queue for the store's distance](a-node-took-a-queue-for-the-stores-distance.md)
 - [The end of a backup starved the writers of a store that throttles](a-backups-end-starved-writers.md)

@@ -172,6 +172,38 @@ func TestAReadingOfABackupsFileInAnEarlierTurnDoesNotCount(t *testing.T) {
 	})
 }
 
+// The first merge's retry reads both outputs. The second is damaged later, while its inputs wait for the delay.
+func TestAReadingFromBeforeFilesWereHeldDoesNotFreeThem(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.configure(&tampv1.Settings{DeleteDelayMs: 60_000})
+		w.ingest("t", 2)
+		first := w.merge("t")
+		time.Sleep(40 * time.Second)
+		l := w.beginIngest("t")
+		inputs := []string{w.put(l.prefix + "a"), w.put(l.prefix + "b")}
+		w.commitIn(l, 1, 1, inputs...)
+		grant := &wire.Grant{Table: w.info("t").Id, Session: 1, Call: 100, Window: 1}
+		w.look(func(c *catalog.Catalog) {
+			for run := range c.Reader().Table("t").Runs {
+				if run.Window == 1 {
+					grant.Positions = append(grant.Positions, uint64(run.Position))
+				}
+			}
+		})
+		l = heldOf(w.apply(&wire.Command{Op: &wire.Command_Grant{Grant: grant}}))
+		second := w.put(l.prefix + "out")
+		w.commitIn(l, 1, 2, second)
+		w.saveBackup(1)
+		w.dropRows("t")
+		w.with(func() { delete(w.objects, first) })
+		time.Sleep(40 * time.Second)
+		w.with(func() { w.damaged = second })
+		if time.Sleep(2 * time.Minute); !w.has(inputs[0]) {
+			w.Error("the inputs of the damaged file are gone")
+		}
+	})
+}
+
 // The rounds of a backlog share one reading. A job's inputs need only the files from its own token on.
 func TestADamagedCopyInABackupHoldsExactlyTheEarlierJobsOfALongBacklog(t *testing.T) {
 	const jobs, damaged = 3 * dueRoundFiles / 2, 5 * dueRoundFiles / 4
