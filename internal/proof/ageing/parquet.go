@@ -195,9 +195,14 @@ func (t *ParquetTable) list(ctx context.Context, request *tampv1.ListFilesReques
 }
 
 func (t *ParquetTable) Delete(ctx context.Context, seen *tampv1.Table, request uint64, rows Choice) error {
-	_, err := t.Client.DeleteRows(ctx, &tampv1.DeleteRowsRequest{
+	deletion := &tampv1.DeleteRowsRequest{
 		Table: t.Name, Id: seen.Id, LastDeletion: seen.LastDeletion, Request: request, Cells: rows.Cells, Where: rows.filter(),
-	})
+	}
+	_, err := t.Client.DeleteRows(ctx, deletion)
+	if refusedFor(definite(err), repeatsALostRemoval) {
+		deletion.LaterRowsToo = true
+		_, err = t.Client.DeleteRows(ctx, deletion)
+	}
 	return definite(err)
 }
 

@@ -145,12 +145,18 @@ func (d *Driver) retain(ctx context.Context) error {
 	return d.excuse("cutoffs", d.alter(ctx, &tampv1.AlterTableRequest{Retention: r}))
 }
 
+// A drop or a deletion can happen to equal one that a recovery has undone. The model means it to take the later rows too.
+const repeatsALostRemoval = "a recovery has undone this very removal"
+
 func (d *Driver) drop(ctx context.Context) error {
 	dropped := Choice{Cells: d.anyCells()}
 	if dropped.Cells.MinWindow == nil {
 		return nil
 	}
 	err := d.alter(ctx, &tampv1.AlterTableRequest{Drop: dropped.Cells})
+	if refusedFor(err, repeatsALostRemoval) {
+		err = d.alter(ctx, &tampv1.AlterTableRequest{Drop: dropped.Cells, LaterRowsToo: true})
+	}
 	if err == nil {
 		d.model.remove(func(e entry) bool { return dropped.has(e.Row) })
 	}
