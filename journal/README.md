@@ -47,6 +47,7 @@ These explain why Tamp has its present shape. Read [Architecture](../docs/archit
 | [Scaling to 24 machines](scaling-to-24.md) | What limits nine machines, and 24? |
 | [Where the time goes](where-the-time-goes.md) | At full size, on 100 machines, how long does each phase take, and why? |
 | [The fleet through faults](the-fleet-through-faults.md) | Do 600 real slots drain a backfill with TLS and through faults, and what limits the deleting? |
+| [Draining the garbage on a fleet](draining-the-garbage-on-a-fleet.md) | How fast does the store delete, and does the new collector keep up at full size? |
 | [Four times the burst](four-times-the-burst.md) | Do 160,000 small jobs drain in 80 s on SeaweedFS, and what stops it? |
 | [A steady hour](a-steady-hour.md) | Do memory, disk, garbage, packs and the backlog level off under 500 real jobs a second? |
 | [Copies for a slow leader](copies-for-a-slow-leader.md) | How did resending turn a slow leader into a stalled one? |

@@ -16,6 +16,9 @@ One file for each. Models found them all. [The README](../../docs/known-issues.m
 - [Five kinds of write still shared a name](writes-that-still-shared-a-name.md)
 - [An abandoned upload destroyed a committed file](an-abandoned-upload-destroyed-a-file.md)
 - [A writer's own S3 client could destroy its committed file](a-writers-own-client-could-destroy-its-file.md)
+- [A coordinator that may not copy throttled old writers for ever](a-coordinator-that-may-not-copy-throttled-for-ever.md)
+- [A follower copies a writer's files in another store](a-follower-copies-files-in-another-store.md)
+- [Large deletions make every result of a wide worker late](large-deletions-make-every-result-late.md)
 - [Sound files on Garage were called damaged](sound-files-on-garage-were-called-damaged.md)
 - [Init said "ready" after its check of the store had failed](init-said-ready-after-a-failed-check.md)
 - [A Go client's renewals for a lost shard held up its other calls](renewals-for-a-lost-shard-held-up-the-others.md)
