@@ -17,6 +17,7 @@ The times run from the first delete to the last. Those in this table are single 
 | Rounds shrink only once one takes 8 s | Not run | Not run | 2,100 | 0 |
 | Deletes start slowly, and at most triple in a batch's time | 53 s | Not run | Not run | 0 |
 | They grow up to eightfold, by the room that reads show | 43 s, with slow merging | Not run | 2,200, after 4 s | 0 |
+| As it was committed | **44 s** (target 36, missed) | 66 s | Not run | 0 |
 
 The first step's four changes were not timed apart here. An earlier trial of like changes gave 10 s for more batches in flight, 6 s for the sweeps with one gateway each, and a third off a lone shard's time for shorter batches.
 
@@ -58,4 +59,7 @@ In the coordinators the last file went 1.8 s after the last commit. The lab, whi
 ## What stands in the way
 
 - **One gateway.** A shard deletes through its leader's, so the last table's garbage goes no faster than that. Sending deletes through the other coordinators would triple it. That needs a call between nodes, and a look through each one's own route to the store, and was not built.
-- **The start.** Deletes from rest lose a few seconds to the slow start. That is the price of not swamping a small store.
+- **The start.** Deletes from rest lose a few seconds to the slow start. That is the price of not swamping a small store. It is most of the step from 37 s to 44.
+- **Long checks on a very slow store.** At 200 requests a second with 20,000 jobs' garbage due, the store lease held in three runs, and no append took over 1.3 s. But commits were unsaved for up to 19 to 24 s, and the target is 10.
+  The balancer moved leaders 186 and 73 times in the two runs whose logs were kept, on six cores that other work shared. Why it did so is not traced. Each move began a turn, and restarted a round whose reads take 100 s there, so a third of the reads were repeats and little garbage had gone after 170 s.
+  With 3,000 jobs the garbage went in 25 s, and nothing was unsaved for over 3 s. Rounds that are sized by the speed of their reads would lose less, and were not tried.
