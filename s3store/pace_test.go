@@ -161,23 +161,24 @@ func TestDeletesLeaveRoomForOtherProcessesWritesAndThenCatchUp(t *testing.T) {
 func TestEveryDeleteThatThrottlingDelaysIsCheckedFirst(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		var checked time.Time
+		var checked atomic.Pointer[time.Time] // A page's batches are sent side by side.
 		folder := new(limitedFolder)
 		s := openInProcess(t, func(w http.ResponseWriter, r *http.Request) {
-			if age := time.Since(checked); age > 0 {
+			if age := time.Since(*checked.Load()); age > 0 {
 				t.Errorf("a delete left %v after its check", age)
 			}
 			folder.serve(w, r)
 		})
 		var refusal error
-		ctx := BeforeRetry(t.Context(), func() error { checked = time.Now(); return refusal })
+		ctx := BeforeRetry(t.Context(), func() error { checked.Store(new(time.Now())); return refusal })
 		for range 5 {
-			checked = time.Now()
+			checked.Store(new(time.Now()))
 			if failed := s.Delete(ctx, hotPage()); len(failed) > 0 {
 				t.Fatal(len(failed), "keys failed")
 			}
 		}
-		checked, refusal = time.Now(), errors.New("another cluster has the store")
+		checked.Store(new(time.Now()))
+		refusal = errors.New("another cluster has the store")
 		failed := s.Delete(ctx, hotPage())
 		if deleted := int(folder.deleted.Load()); len(failed) == 0 || deleted+len(failed) != 6*PageSize {
 			t.Errorf("%d keys were deleted, and %d failed", deleted, len(failed))
