@@ -17,5 +17,8 @@ The two builds alternated three times on a virtual machine of 32 cores. The cycl
 | | The stall after a freeze, ms | 443; 426; 441 | 406; 377; 381 |
 | `idle` | Share of a core | 5.6; 5.3; 5.4% | 4.9; 5.2; 4.9% |
 
-The host kept the first run of be3313b1 waiting the longest, which probably explains its poor figures. Both builds are below [the sixth release's own figure](../docs/performance.md#the-whole-cycle-metadata-only), which had the machine to itself.
+The host kept the first run of be3313b1 waiting the longest, which probably explains its poor figures. The sixth release had earlier done 27,400 to 29,200 jobs/s on a machine of its own, in runs of 55 s.
 No profile was taken, since there was no regression to explain.
+
+A later build, 533ca6cd, had the machine to itself for runs of 20 s. It did 25,214, 26,422 and 25,380 jobs/s, against be3313b1's 21,220, 26,389 and 26,224.
+Its median is 3% lower, and its CPU for a job 4% higher, at 409 µs against 393. Both lie within be3313b1's range, but one slow run makes that wide, so a loss of that size is not ruled out.
