@@ -2,6 +2,7 @@ package s3store
 
 import (
 	"bytes"
+	"crypto/rand"
 	"encoding/xml"
 	"fmt"
 	"io"
@@ -114,7 +115,9 @@ func TestAStoreThatRefusesGapsGetsNoMore(t *testing.T) {
 		server := &strictServer{refusal: refusal, status: status}
 		s := through(t, nil, server.serve)
 		// An internal error of a server with no name leaves doubt, so that upload must take another name.
-		if path, err := s.PutFresh(t.Context(), "a", bytes.NewReader(data), int64(len(data))); err != nil || (path == "a") != (status == http.StatusBadRequest) || server.begun() != 2 {
+		// The process remembers names that were in doubt, so each case has a new one.
+		first := rand.Text()
+		if path, err := s.PutFresh(t.Context(), first, bytes.NewReader(data), int64(len(data))); err != nil || (path == first) != (status == http.StatusBadRequest) || server.begun() != 2 {
 			t.Fatalf("%s: %d uploads: %v", refusal, server.begun(), err)
 		}
 		// A part has no other number there, so the upload must take another name.
