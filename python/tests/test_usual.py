@@ -51,7 +51,7 @@ def test_a_usual_file_is_not_read_field_by_field(options: dict[str, Any], monkey
     assert all(_usual.page_header().match(data, at) for at in starts_of_pages(data, footer))
     expected, copy, cuts = without_hints(footer), _thrift._copy, []
 
-    def noting_copy(*arguments):
+    def noting_copy(*arguments: Any) -> Any:
         cuts.append(arguments[2])
         return copy(*arguments)
 
