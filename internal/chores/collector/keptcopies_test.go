@@ -32,9 +32,9 @@ func (w *world) endBackup(id uint64) {
 	w.stepBackup(id, wire.BackupStep_KIND_DELETE, wire.BackupStep_KIND_RELEASE)
 }
 
-func (w *world) dropRows(table string) {
-	id := w.info(table).Id
-	w.apply(&wire.Command{Op: &wire.Command_AlterTable{AlterTable: &tampv1.AlterTableRequest{Table: table, Drop: &tampv1.Cells{}}}})
+func (w *world) dropRows() {
+	id := w.info("t").Id
+	w.apply(&wire.Command{Op: &wire.Command_AlterTable{AlterTable: &tampv1.AlterTableRequest{Table: "t", Drop: &tampv1.Cells{}}}})
 	w.apply(&wire.Command{Op: &wire.Command_Tidy{Tidy: id}})
 }
 
@@ -45,8 +45,8 @@ func (w *world) has(path string) (found bool) {
 
 func TestInputsStayWhileABackupsCopyOfTheirRowsIsUnsound(t *testing.T) {
 	afterwards := map[string]func(*world){
-		"dropped":                   func(w *world) { w.dropRows("t") },
-		"dropped and written again": func(w *world) { w.dropRows("t"); w.ingest("t", 2); w.merge("t") },
+		"dropped":                   func(w *world) { w.dropRows() },
+		"dropped and written again": func(w *world) { w.dropRows(); w.ingest("t", 2); w.merge("t") },
 		"merged":                    func(w *world) { w.ingest("t", 1); w.merge("t") },
 		"replaced":                  func(w *world) { w.replace(w.beginIngest("t")) },
 	}
@@ -106,7 +106,7 @@ func (w *world) endABackupOfDroppedRows(jobs int) {
 		w.commitIn(l, grant.Window, 2, w.put(l.prefix+"out"))
 	}
 	w.saveBackup(2)
-	w.dropRows("t")
+	w.dropRows()
 	for range jobs / 100 {
 		w.apply(&wire.Command{Op: &wire.Command_Tidy{Tidy: w.info("t").Id}})
 	}
@@ -161,7 +161,7 @@ func TestAReadingOfABackupsFileInAnEarlierTurnDoesNotCount(t *testing.T) {
 		w.saveBackup(1)
 		kept, later := w.merge("t"), w.ingest("t", 1)[0]
 		w.saveBackup(2)
-		w.dropRows("t")
+		w.dropRows()
 		w.with(func() { w.damaged = later })
 		w.endBackup(1)
 		time.Sleep(time.Minute + heldRest/2)
@@ -194,7 +194,7 @@ func TestAReadingFromBeforeFilesWereHeldDoesNotFreeThem(t *testing.T) {
 		second := w.put(l.prefix + "out")
 		w.commitIn(l, 1, 2, second)
 		w.saveBackup(1)
-		w.dropRows("t")
+		w.dropRows()
 		w.with(func() { delete(w.objects, first) })
 		time.Sleep(40 * time.Second)
 		w.with(func() { w.damaged = second })
@@ -238,7 +238,7 @@ func TestABackupsFilesAreNotHeldInMemoryWhileTheyAreRead(t *testing.T) {
 			w.commitIn(l, -window, 1, paths...)
 		}
 		w.saveBackup(1)
-		w.dropRows("t")
+		w.dropRows()
 		for range files / 500 {
 			w.apply(&wire.Command{Op: &wire.Command_Tidy{Tidy: w.info("t").Id}})
 		}

@@ -3,6 +3,7 @@ package collector
 import (
 	"testing"
 
+	"github.com/quarrystone/tamp/internal/core/catalog"
 	"github.com/quarrystone/tamp/internal/core/view/collect"
 )
 
@@ -31,4 +32,20 @@ func TestOnlyMergesSetTheRateThatDeletesKeep(t *testing.T) {
 	want("a drop, or the end of a backup", nowMs-60_000, nowMs-60_000, 0)
 	mergeFor(10, 100)
 	want("the same, while merges add to the garbage", nowMs-60_000, nowMs-60_000, 100)
+}
+
+func TestNeitherADropNorABackupsEndCountsAsMerging(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.ingest("t", 3)
+		w.merge("t")
+		w.ingest("t", 5)
+		w.saveBackup(1)
+		w.dropRows()
+		w.endBackup(1)
+		w.look(func(c *catalog.Catalog) {
+			if inputs := c.Reader().MergedInputs(); inputs != 3 {
+				w.Errorf("%d inputs count as merged, want 3", inputs)
+			}
+		})
+	})
 }
